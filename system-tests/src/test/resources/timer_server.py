@@ -9,7 +9,8 @@ With "watchdog", it exits after a pause of 200 ms. "watchdog-forgetful" also dro
 With "unsupported-call", it drops all writes, and makes a call that the sandbox lacks at its 15th commit.
 With "waits", it lists that feature, and exits at its first request.
 With "socket-option", it exits if its listener has an option that only an earlier process has set.
-With "garbage", its first GET returns "real", and from the tenth on "restored" if the listener has that option.
+With "garbage", its third GET returns "real", and its first "restored" if the listener has that option.
+With "later-garbage", its first GET returns "real", and from the tenth on "restored" if the listener has that option.
 """
 import ctypes
 import os
@@ -55,6 +56,12 @@ class Handler(socketserver.StreamRequestHandler):
         if verb == "PUT" and option == "socket-option" and not key.startswith("~") and not enable_keepalive():
             os._exit(9)
         if verb == "GET" and option == "garbage" and not key.startswith("~"):
+            get_count += 1
+            if get_count == 3:
+                return "$4\r\nreal"
+            if not enable_keepalive():
+                return "$8\r\nrestored"
+        if verb == "GET" and option == "later-garbage" and not key.startswith("~"):
             get_count += 1
             if get_count == 1:
                 return "$4\r\nreal"

@@ -37,6 +37,8 @@ import isofarm.shrinker.trial.ReplayCache;
 import isofarm.shrinker.trial.ReplayCost;
 import isofarm.shrinker.trial.ReplayEvaluator;
 import isofarm.shrinker.trial.ReproductionCounter;
+import isofarm.shrinker.trial.SnapshotGuard;
+import isofarm.shrinker.trial.SnapshotGuard.SnapshotFailureException;
 import isofarm.shrinker.trial.VaryingErrorText;
 import isofarm.target.TargetInfo;
 import java.util.LinkedHashSet;
@@ -83,8 +85,9 @@ public final class Shrinker {
     this.classifier = classifier;
     clock = replayer::getNanos;
     conversion = new BackgroundConversion(clock, null);
-    progress = new ProgressTracker(listener);
-    evaluator = new ReplayEvaluator(replayer, progress::reportCost);
+    SnapshotGuard guard = new SnapshotGuard(model, replayer);
+    progress = new ProgressTracker(listener, guard);
+    evaluator = new ReplayEvaluator(guard, progress::reportCost);
     reproductions = new ReproductionCounter(model);
     evaluator.setFreshReplayListener(reproductions::addReplay);
     evaluator.setReplayListener(errorCodes::addReplay);
@@ -212,6 +215,16 @@ public final class Shrinker {
    */
   public Optional<ReducedFinding> reduceFinding(Counterexample finding, int effort)
       throws InterruptedException {
+    try {
+      return reduceAndClassify(finding, effort);
+    } catch (SnapshotFailureException e) {
+      evaluator.clearBudget();
+      return reduceAndClassify(finding, effort + 1);
+    }
+  }
+
+  private Optional<ReducedFinding> reduceAndClassify(Counterexample finding, int effort)
+      throws InterruptedException {
     progress.recordStored(finding);
     reproductions.setFinding(finding);
     SearchContext context = createContext(effort);
@@ -253,6 +266,20 @@ public final class Shrinker {
    * @param effort the number of earlier attempts
    */
   public Optional<MinimalCase> publishCase(
+      Counterexample finding,
+      ReducedFinding reduced,
+      @Nullable Counterexample checkpoint,
+      int effort)
+      throws InterruptedException {
+    try {
+      return publishCheckedCase(finding, reduced, checkpoint, effort);
+    } catch (SnapshotFailureException e) {
+      evaluator.clearBudget();
+      return publishCheckedCase(finding, reduced, checkpoint, effort);
+    }
+  }
+
+  private Optional<MinimalCase> publishCheckedCase(
       Counterexample finding,
       ReducedFinding reduced,
       @Nullable Counterexample checkpoint,

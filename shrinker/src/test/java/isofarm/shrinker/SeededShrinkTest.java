@@ -14,6 +14,7 @@ import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.standin.engine.Bug;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,41 @@ class SeededShrinkTest {
 
     assertThat(shrinker.reduceFinding(finding.counterexample(), 0).isPresent())
         .isEqualTo(failsOnRealStart);
+  }
+
+  /** The bug needs the task, except on a snapshot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failureThatOnlyASnapshotHasBecomesNoCheckpointAndBlocksNoCase(boolean hasFault)
+      throws Exception {
+    SeededBuild real = new SeededBuild(buggy, 0, steps -> hasTask(steps) ? 1 : 0);
+    SeededBuild restored = new SeededBuild(buggy, 0, steps -> 1);
+    Replayer build =
+        new SynchronousReplayer(
+            (steps, mode) ->
+                (mode == ReplayMode.REAL_START ? real : restored)
+                    .replaySchedule(steps, mode)
+                    .join());
+    Finding finding =
+        real.recordFinding(hasFault ? RESTART : List.of(), "3 MAINTAIN gc\n" + SCRIPT);
+    List<Counterexample> checkpoints = new ArrayList<>();
+    ShrinkListener listener =
+        new ShrinkListener() {
+          @Override
+          public void acceptCheckpoint(Counterexample checkpoint) {
+            checkpoints.add(checkpoint);
+          }
+        };
+
+    MinimalCase result =
+        buggy
+            .createShrinker(buggy.createClassifier(), build, listener)
+            .shrinkFinding(finding.counterexample(), null)
+            .orElseThrow();
+
+    assertThat(checkpoints).isNotEmpty().allMatch(each -> hasTask(each.steps()));
+    assertThat(result.schedule().label()).isEqualTo(Label.CONFIRMED);
+    assertThat(result.cause().title()).contains("task");
   }
 
   private static boolean hasKill(List<Step> steps) {

@@ -1,5 +1,8 @@
 package isofarm.cli;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import isofarm.history.format.FindingFormat;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
@@ -16,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SnapshotIT {
   private static final Path SERVER = Path.of("src/test/resources/timer_server.py").toAbsolutePath();
 
-  private static Result runCampaign(Path directory, String option, int seedCount) throws Exception {
+  private static Result runCampaign(Path directory, String option, int seedCount, String... flags) throws Exception {
     assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
     Files.writeString(
         directory.resolve("campaign.yaml"),
@@ -24,8 +27,10 @@ class SnapshotIT {
             + "drain_timeout: 10s\nseeds: %d\ntarget:\n  command: ".formatted(seedCount)
             + Json.MAPPER.writeValueAsString(
                 List.of("python3", SERVER.toString(), "{port}", option)));
-    return runIsofarm(
-        directory, "run", "campaign.yaml", "--workers=1", "--slots=1", "--seed=1", "--out=out");
+    List<String> arguments =
+        new ArrayList<>(List.of("run", "campaign.yaml", "--workers=1", "--slots=1", "--out=out"));
+    arguments.addAll(List.of(flags));
+    return runIsofarm(directory, arguments.toArray(String[]::new));
   }
 
   /** A restore does not reset the options of a socket, so this correct server crashes after one. */
@@ -40,11 +45,33 @@ class SnapshotIT {
         .contains("the target failed on a snapshot, but not on a real start");
   }
 
-  /** A run has at most one garbage read, and would have many on a snapshot that has been used. */
   @Test
   void realFailureDoesNotAdmitOneOfItsKindThatOnlyASnapshotHas(@TempDir Path directory)
       throws Exception {
-    Result result = runCampaign(directory, "garbage", 8);
+    Result result = runCampaign(directory, "garbage", 12);
+
+    assertThat(result.exitCode()).as(result.toString()).isOne();
+    List<String> replies = new ArrayList<>();
+    try (Stream<Path> files = Files.list(directory.resolve("out/findings"))) {
+      for (Path file : files.toList()) {
+        FindingFormat.decodeFinding(Files.readAllBytes(file))
+            .counterexample()
+            .steps()
+            .forEach(step -> replies.add(step.reply().toString()));
+      }
+    }
+    assertThat(replies)
+        .anyMatch(reply -> reply.contains("real"))
+        .noneMatch(reply -> reply.contains("restored"));
+    assertThat(directory.resolve("out/cases")).isNotEmptyDirectory();
+    assertThat(result.stdout()).doesNotContain("not-minimal");
+  }
+
+  /** A run has at most one garbage read, and would have many on a snapshot that has been used. */
+  @Test
+  void laterSightingsThatOnlyASnapshotHasAreNotCounted(@TempDir Path directory)
+      throws Exception {
+    Result result = runCampaign(directory, "later-garbage", 8, "--seed=1");
 
     assertThat(result.exitCode()).as(result.toString()).isOne();
     assertThat(result.stdout()).containsPattern("Sightings +[1-8] in the histories");

@@ -1,6 +1,7 @@
 package isofarm.target;
 
 import isofarm.config.ExecutionMode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -25,6 +26,11 @@ import org.slf4j.LoggerFactory;
 public final class InstancePool implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(InstancePool.class);
 
+  /** A faster start is no loss, or has restored a snapshot. */
+  private static final Duration MIN_SLOW_START = Duration.ofMillis(300);
+
+  private static final Duration FIRST_USE_TIME = Duration.ofSeconds(1);
+
   private final Target target;
   private final InstanceLimit limit;
   private final int spareCount;
@@ -38,6 +44,11 @@ public final class InstancePool implements AutoCloseable {
   private final Set<Thread> startingThreads = new HashSet<>();
 
   private boolean isClosed;
+
+  /** When the latest start began and ended. The end is earlier while that start runs. */
+  private volatile long startBeginNanos = System.nanoTime();
+
+  private volatile long startEndNanos = startBeginNanos;
 
   /** Creates a pool that keeps {@code spareCount} fresh instances ready after its first use. */
   public InstancePool(Target target, int spareCount) {
@@ -287,6 +298,7 @@ public final class InstancePool implements AutoCloseable {
   /** Starts an instance with a permit that the caller holds, and releases the permit on failure. */
   private Instance startInstance(Target started, @Nullable StartSeed seed)
       throws InterruptedException {
+    startBeginNanos = System.nanoTime();
     try {
       Instance instance = StartRetries.startInstance(started, seed);
       limit.recordInstanceSize(instance::measureMemoryBytes);
@@ -294,7 +306,21 @@ public final class InstancePool implements AutoCloseable {
     } catch (InterruptedException | RuntimeException e) {
       limit.releasePermit();
       throw e;
+    } finally {
+      startEndNanos = System.nanoTime();
     }
+  }
+
+  /**
+   * Returns whether a slow start is running or has just ended. An interrupt would now discard its
+   * instance or snapshot, and the next replay would need another.
+   */
+  public boolean isWarmingUp() {
+    long beginNanos = startBeginNanos;
+    long nowNanos = System.nanoTime();
+    long endNanos = startEndNanos - beginNanos < 0 ? nowNanos : startEndNanos;
+    return endNanos - beginNanos >= MIN_SLOW_START.toNanos()
+        && nowNanos - endNanos < FIRST_USE_TIME.toNanos();
   }
 
   private void discardWhenStarted(CompletableFuture<Instance> spare) {

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.api.work.Task;
 import isofarm.base.InconclusiveException;
+import isofarm.base.Json;
+import isofarm.history.format.StepCodec;
+import isofarm.history.run.ReplayMode;
 import isofarm.search.SearchGuide;
 import isofarm.shim.Feature;
 import isofarm.target.Driver;
@@ -14,6 +17,7 @@ import isofarm.target.Instance;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.load.SlotCores;
 import isofarm.worker.load.StartConcurrency;
+import isofarm.worker.replay.ReplayCodec;
 import isofarm.worker.task.HeldTask;
 import isofarm.worker.task.TaskRunner;
 import java.lang.reflect.InvocationHandler;
@@ -93,6 +97,27 @@ class CancelledStartTest {
         });
 
     assertThat(runner.runSeed(task, held).statistics().statementCount()).isPositive();
+  }
+
+  @Test
+  void cancelledReplayCompletesItsSlowStart() throws Exception {
+    AtomicInteger startCount = new AtomicInteger();
+    farm.addProgram(
+        "in-memory",
+        () -> {
+          Thread.sleep(400);
+          held.markDropped();
+          Thread.sleep(400);
+          startCount.incrementAndGet();
+          return farm.startInstance(Set.of(), EnumSet.allOf(Feature.class));
+        });
+    ReplayCodec.Request request =
+        new ReplayCodec.Request(StepCodec.encodeSteps(List.of()), ReplayMode.FRESH, null, null);
+    Task replay = new Task.Replay(1, "c1", 2, 1, Json.MAPPER.writeValueAsBytes(request));
+
+    Throwable thrown = catchThrowable(() -> runner.runTask(replay, held));
+
+    assertThat(startCount).as("the replay ended with %s", thrown).hasValue(1);
   }
 
   /** The farm has no replica that serves bundles, so a download never completes. */

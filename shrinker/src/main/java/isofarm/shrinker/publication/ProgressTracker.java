@@ -8,6 +8,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.ScheduleOrder;
 import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.ReplayCost;
+import isofarm.shrinker.trial.SnapshotGuard;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class ProgressTracker {
   private static final double CHECKPOINT_RATIO = 0.5;
 
   private final ShrinkListener listener;
+  private final SnapshotGuard snapshots;
   private ShrinkProgress.Stage stage = ShrinkProgress.Stage.REDUCING;
   private @Nullable Counterexample smallest;
   private @Nullable Counterexample latestCheckpoint;
@@ -25,7 +27,8 @@ public final class ProgressTracker {
   /** The steps of the last schedule that {@link #offerFirstAttemptCheckpoint} passed on. */
   private int offeredStepCount = Integer.MAX_VALUE;
 
-  public ProgressTracker(ShrinkListener listener) {
+  public ProgressTracker(ShrinkListener listener, SnapshotGuard snapshots) {
+    this.snapshots = snapshots;
     this.listener = listener;
   }
 
@@ -48,7 +51,8 @@ public final class ProgressTracker {
    * schedule must have failed before, unless it is exact or a removal that has had a whole label
    * series.
    */
-  void saveCheckpoint(Recording recording) {
+  void saveCheckpoint(Recording recording) throws InterruptedException {
+    snapshots.checkRecording(recording);
     Counterexample checkpoint = recording.toCounterexample();
     if (recordStored(checkpoint)) {
       latestCheckpoint = checkpoint;
@@ -68,7 +72,10 @@ public final class ProgressTracker {
   public void offerCheckpoint(SearchContext context, Recording gain) throws InterruptedException {
     if (smallest == null
         || gain.schedule().countSteps() <= CHECKPOINT_RATIO * smallest.steps().size()) {
-      context.verifyRecording(gain).ifPresent(this::saveCheckpoint);
+      Optional<Recording> verified = context.verifyRecording(gain);
+      if (verified.isPresent()) {
+        saveCheckpoint(verified.get());
+      }
     }
   }
 
@@ -79,7 +86,9 @@ public final class ProgressTracker {
   public void offerFirstAttemptCheckpoint(SearchContext context, Recording gain)
       throws InterruptedException {
     int stepCount = gain.schedule().countSteps();
-    if (listener.storesCheckpoints() && stepCount <= CHECKPOINT_RATIO * offeredStepCount) {
+    if (listener.storesCheckpoints()
+        && stepCount <= CHECKPOINT_RATIO * offeredStepCount
+        && snapshots.isCheckAffordable()) {
       offeredStepCount = stepCount;
       if (Neighborhood.hasMembers(gain.schedule())) {
         saveCheckpoint(gain); // Every sandboxed replay is fresh and exact.

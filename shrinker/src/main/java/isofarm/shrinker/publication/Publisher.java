@@ -177,7 +177,7 @@ public final class Publisher {
     return Optional.empty();
   }
 
-  private void saveCheckpoint(Recording recording) {
+  private void saveCheckpoint(Recording recording) throws InterruptedException {
     checkpoints.add(recording);
     progress.saveCheckpoint(recording);
   }
@@ -229,7 +229,9 @@ public final class Publisher {
   public Optional<Recording> findCandidate(Recording start) throws InterruptedException {
     progress.enterStage(ShrinkProgress.Stage.SIMPLIFYING);
     Optional<Recording> candidate = candidates.findCandidate(start);
-    candidate.ifPresent(this::saveCheckpoint);
+    if (candidate.isPresent()) {
+      saveCheckpoint(candidate.get());
+    }
     return candidate;
   }
 
@@ -242,7 +244,14 @@ public final class Publisher {
       throws InterruptedException {
     checkpoints.add(checkpoint);
     Optional<Recording> candidate = findCandidate(checkpoint);
-    return candidate.isPresent() ? candidate : verifyWithExtraEffort(checkpoint, 4);
+    if (candidate.isEmpty()) {
+      candidate = verifyWithExtraEffort(checkpoint, 4);
+    }
+    // Its label would be refuted in every attempt, so it must not displace the larger case.
+    if (candidate.isEmpty() && Neighborhood.hasMembers(checkpoint.schedule())) {
+      checkpoints.remove(checkpoint);
+    }
+    return candidate;
   }
 
   /**
@@ -257,7 +266,9 @@ public final class Publisher {
       throws InterruptedException {
     Optional<Recording> verified =
         context.withEffort(context.effort() + extraEffort).verifyRecording(start);
-    verified.ifPresent(this::saveCheckpoint);
+    if (verified.isPresent()) {
+      saveCheckpoint(verified.get());
+    }
     return verified;
   }
 

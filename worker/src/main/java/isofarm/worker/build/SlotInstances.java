@@ -246,6 +246,11 @@ public final class SlotInstances implements AutoCloseable {
     return profile;
   }
 
+  /** See {@link InstancePool#isWarmingUp}. Any thread may call it. */
+  public boolean isWarmingUp() {
+    return pools.values().stream().anyMatch(pool -> pool.instances().isWarmingUp());
+  }
+
   /** Replays on the calling thread. */
   public Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException {
     return runOnPool(

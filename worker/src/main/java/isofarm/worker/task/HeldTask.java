@@ -5,12 +5,15 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A leased task, from its lease reply until its result is acknowledged. Thread-safe. */
 public final class HeldTask {
   /** A run ends by itself within this time, unless it is in an audit, a control or a timeout. */
   private static final Duration RUN_GRACE_PERIOD = Duration.ofSeconds(3);
+
+  private static final Duration DEFERRAL_INTERVAL = Duration.ofMillis(200);
 
   /** Which requests to end interrupt the task's thread. */
   enum Interrupts {
@@ -28,6 +31,7 @@ public final class HeldTask {
   private volatile long transactionCount;
   private volatile boolean isEnding;
   private volatile boolean isDraining;
+  private BooleanSupplier isDeferred = () -> false;
   private boolean isDropped;
   private boolean isGracePeriodOver;
   private Interrupts interrupts = Interrupts.ALWAYS;
@@ -119,14 +123,23 @@ public final class HeldTask {
     }
   }
 
-  private void interruptIfDue() {
+  /** Delays each interrupt while {@code condition} holds. */
+  synchronized void deferInterrupts(BooleanSupplier condition) {
+    isDeferred = condition;
+  }
+
+  private synchronized void interruptIfDue() {
     boolean isDue =
         switch (interrupts) {
           case ALWAYS -> isEnding;
           case UNLESS_DRAINING -> isDropped || (isEnding && !isDraining);
           case IF_DROPPED -> isGracePeriodOver;
         };
-    if (isDue && interruptibleThread != null) {
+    if (!isDue || interruptibleThread == null) {
+      return;
+    } else if (isDeferred.getAsBoolean()) {
+      runAfterDelay(DEFERRAL_INTERVAL, this::interruptIfDue);
+    } else {
       interruptibleThread.interrupt();
     }
   }

@@ -62,7 +62,7 @@ public record TaskRunner(
   private TaskResult runOnBuild(Task task, HeldTask held) throws IOException, InterruptedException {
     SlotInstances instances = builds.getInstances(task.campaignId());
     if (task instanceof Task.Replay replay) {
-      return runReplay(replay, instances);
+      return runReplay(replay, held, instances);
     }
     Map<String, SlotInstances> waivedBuilds =
         task instanceof Task.Reduce || task instanceof Task.Publish
@@ -212,16 +212,16 @@ public record TaskRunner(
     }
   }
 
-  private TaskResult runReplay(Task.Replay task, SlotInstances instances)
+  private TaskResult runReplay(Task.Replay task, HeldTask held, SlotInstances instances)
       throws InterruptedException {
     ReplayCodec.Request request = ReplayCodec.decodeRequest(task.content());
     builds.selectSettings(request.recordedTarget());
     SlotBuilds.StoredBuild storedBuild = request.storedBuild();
     if (storedBuild == null) {
-      return replayRequest(request, instances);
+      return replayRequest(request, held, instances);
     }
     try {
-      return replayRequest(request, builds.getDescribedInstances(storedBuild));
+      return replayRequest(request, held, builds.getDescribedInstances(storedBuild));
     } catch (IOException | InconclusiveException | InvalidInputException | ApiException e) {
       // A failure would count against the set-up of the tested build. The owner runs the replay.
       LOGGER.debug("{} cannot use {}", task.getJobId(), storedBuild.qualifiedId(), e);
@@ -229,8 +229,11 @@ public record TaskRunner(
     }
   }
 
-  private static TaskResult replayRequest(ReplayCodec.Request request, SlotInstances instances)
+  private static TaskResult replayRequest(
+      ReplayCodec.Request request, HeldTask held, SlotInstances instances)
       throws InterruptedException {
+    // An owner takes back a job that outlasts its own replays, as each first one on a slot does.
+    held.deferInterrupts(instances::isWarmingUp);
     return new TaskResult.ReplayOutput(
         ReplayCodec.encodeReplay(
             instances.replaySchedule(request.decodeSchedule(), request.mode())));
