@@ -61,7 +61,7 @@ public final class GuestThread extends Task {
   /** The virtual duration of the thread's intercepted calls. Waiting does not count. */
   public long cpuTime;
 
-  public boolean hasReadFromClient;
+  public boolean servesClient;
 
   /** The word whose stores stop this thread; 0 for none. */
   public long watchedAddress;

@@ -70,8 +70,7 @@ public final class SocketBuffer {
     int receivedCount = page.getInt(RECEIVE_START_OFFSET);
     int sentCount = page.getInt(SEND_LENGTH_OFFSET);
     if (socket != null && receivedCount > 0) {
-      thread.hasReadFromClient |=
-          socket.connectsNodes(thread.process.node.number, Network.CLIENT_NODE);
+      thread.servesClient |= socket.connectsNodes(thread.process.node.number, Network.CLIENT_NODE);
       trace.recordEvent(
           thread,
           "buffered receive",

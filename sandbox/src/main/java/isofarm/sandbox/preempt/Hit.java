@@ -8,7 +8,7 @@ package isofarm.sandbox.preempt;
  * @param hitCount the number of arrivals of the node's threads at {@code location} since the
  *     preemption was armed, including this one
  * @param threadId identifies the thread, or in Go the goroutine, within this run
- * @param isClientThread whether that thread has received data from a client
+ * @param isClientThread whether that thread has exchanged data with a client
  * @param lockCount how many locks the thread is known to hold
  * @param address the operand of a native instruction, in the thread's process; otherwise 0
  */

@@ -41,6 +41,9 @@ public final class SiteTraps {
   private static final Set<Syscall> READING_CALLS =
       EnumSet.of(Syscall.READ, Syscall.READV, Syscall.RECVFROM, Syscall.RECVMSG);
 
+  private static final Set<Syscall> WRITING_CALLS =
+      EnumSet.of(Syscall.WRITE, Syscall.WRITEV, Syscall.SENDTO, Syscall.SENDMSG);
+
   /** A thread that executes this many PAUSE instructions without a system call is spinning. */
   private static final int MAX_PAUSE_COUNT = 2000;
 
@@ -162,7 +165,10 @@ public final class SiteTraps {
     Syscall call = Syscall.findByNumber(thread.getCallNumber());
     boolean readsClient =
         READING_CALLS.contains(call) && isClientSocket(thread, thread.getIntArgument(0));
-    thread.hasReadFromClient |= readsClient;
+    // A thread that only reads can pass each statement to one that executes and answers it.
+    thread.servesClient |=
+        readsClient
+            || (WRITING_CALLS.contains(call) && isClientSocket(thread, thread.getIntArgument(0)));
     if (preemptions.armedEntries.isEmpty()) {
       return;
     }
@@ -311,7 +317,7 @@ public final class SiteTraps {
     long id =
         isGo ? (long) thread.process.pid << 48 ^ thread.tracee.registers.getValue(R14) : thread.tid;
     Actor actor = actors.computeIfAbsent(id, Actor::new);
-    actor.isClientThread |= !isGo && thread.hasReadFromClient;
+    actor.isClientThread |= !isGo && thread.servesClient;
     actor.dropReleasedLocks(thread, preemptions.armingCount);
     return actor;
   }
