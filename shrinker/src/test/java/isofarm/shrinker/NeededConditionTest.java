@@ -31,6 +31,8 @@ class NeededConditionTest {
   private static final int STORED_SEED = 5;
   private static final String FIRST_LOCATION = "first";
   private static final Action KILL = new Action.Kill(1);
+  private static final Action KILL_DURING_THIRD_SYNC =
+      new Action.Kill(1).withOutputCount(Action.Kill.Output.SYNC, 3);
   private static final Action START = new Action.Start(1);
   private static final Action RESUMPTION = new Action.ResumeThread(1);
 
@@ -86,6 +88,32 @@ class NeededConditionTest {
                 hasAction(steps, powerLoss) || (hasAction(steps, KILL) && !hasStoredSeed(steps)));
 
     assertThat(cause.key()).contains("fault:kill").doesNotContain("power-loss");
+  }
+
+  @Test
+  void errorOfASyncThatOnlyInterruptsTheTargetBecomesAKillDuringIt() throws Exception {
+    Action.DiskError error = new Action.DiskError(1, Action.DiskError.Kind.FAIL_SYNC, 2, 1);
+
+    Cause cause =
+        reduceSchedule(
+            Map.of(0, List.of(error, error.createEnd())),
+            steps -> hasAction(steps, error) || hasAction(steps, KILL_DURING_THIRD_SYNC));
+
+    assertThat(cause.key()).endsWith("+fault:kill");
+  }
+
+  @Test
+  void killWhileASyncIsHeldBecomesAKillDuringIt() throws Exception {
+    Action.HoldSync hold = new Action.HoldSync(1, 2, 0);
+
+    Cause cause =
+        reduceSchedule(
+            Map.of(0, List.of(hold, KILL, hold.createEnd(), START)),
+            steps ->
+                (hasAction(steps, hold) && hasAction(steps, KILL))
+                    || hasAction(steps, KILL_DURING_THIRD_SYNC));
+
+    assertThat(cause.key()).endsWith("+fault:kill").doesNotContain("hold");
   }
 
   /** The race needs the timer during the suspension at "commit". */
@@ -237,7 +265,12 @@ class NeededConditionTest {
     shrinker.setTargetSpec(
         TargetSpec.forCommand(List.of("unused"))
             .withNodesAndFaults(
-                1, List.of(FaultType.KILL, FaultType.POWER_LOSS, FaultType.SLOW_DISK)));
+                1,
+                List.of(
+                    FaultType.KILL,
+                    FaultType.POWER_LOSS,
+                    FaultType.SLOW_DISK,
+                    FaultType.DISK_ERROR)));
     return shrinker.reduceFinding(recordFinding(schedule, replayer), 0).orElseThrow().cause();
   }
 }

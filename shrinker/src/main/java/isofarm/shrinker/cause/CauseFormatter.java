@@ -373,7 +373,10 @@ public final class CauseFormatter {
           .filter(each -> each.feature() == WorkloadFeature.BACKGROUND_WORK)
           .forEach(selected::add);
     } else if (byRank.containsKey(Rank.EVENT)) {
-      selected.addAll(byRank.get(Rank.EVENT));
+      // Beside an implied state, such as a volume, the statements only produce that state.
+      if (conditions.stream().noneMatch(each -> each.feature().rank == Rank.STATE)) {
+        selected.addAll(byRank.get(Rank.EVENT));
+      }
     } else if (selected.isEmpty()) {
       byRank.getOrDefault(Rank.CONTEXT, List.of()).stream().limit(1).forEach(selected::add);
       conditions.stream()

@@ -74,12 +74,16 @@
  *       Separate groups: none.
  * </ul>
  *
- * <p>A symptom that does not survive a renaming of the values has no other condition. Preemptions
- * are separated by the function of the first one that the failure needs, unless it fails only under
- * its own seed. Native races are separated by their task, or else by their two statements, whatever
- * the anomaly. Hangs, and crashes without a report, are separated by their faults or else their
- * first condition, and error replies by their text. With faults, a scan or an append outside the
- * symptom separates no groups, nor does a sandboxed sleep below 10 s.
+ * <p>A symptom that does not survive a renaming of the values has no other condition. Native races
+ * are separated by their task, or else by their two statements, whatever the anomaly. Hangs, and
+ * crashes without a report, are separated by their faults or else their first condition, and error
+ * replies by their text. With faults, a scan or an append outside the symptom separates no groups.
+ * Beside a kill or a fault of the disk, neither does time or volume.
+ *
+ * <p>A preemption is named by its function only if, under several seeds, the schedule fails with
+ * it, and passes both without it and with a suspension at the start of the same step. Faults that
+ * have ended before it then separate only variants. A failure without such a preemption is grouped
+ * by its faults, or else with all others that need chance.
  *
  * <p>A group has a <em>variant</em> for each exact symptom and set of conditions, for each verb
  * that showed it, and for each position of its commit among the faults. Variants get cases of their

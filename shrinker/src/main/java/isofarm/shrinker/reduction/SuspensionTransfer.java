@@ -89,14 +89,19 @@ record SuspensionTransfer(Reduction reduction, Suspension holder, int waiterInde
 
   private List<Schedule> listCandidates(Preempt blocking) {
     return Stream.concat(
-            Stream.of(replaceHolder(blocking.withMove(Preempt.Move.SIMILAR, 1))),
+            Stream.of(false, true)
+                .map(isLate -> replaceHolder(blocking.withMove(Preempt.Move.SIMILAR, 1), isLate)),
             IntStream.rangeClosed(1, MAX_RANK)
                 .mapToObj(rank -> createSchedule(blocking.withMove(Preempt.Move.SIMILAR, rank))))
         .toList();
   }
 
-  /** Keeps the order of the steps. Without the holder, they reach a timer a little later. */
-  private Schedule replaceHolder(Preempt preempt) {
+  /**
+   * Keeps the order of the other steps. Without the holder, they reach a timer a little later.
+   *
+   * @param isLate whether the holder's statement is released where it was resumed
+   */
+  private Schedule replaceHolder(Preempt preempt, boolean isLate) {
     Schedule schedule = reduction.getSchedule();
     ScheduleEditor editor = new ScheduleEditor(schedule).removeStep(holder.index());
     if (holder.endIndex() < schedule.countSteps()) {
@@ -106,9 +111,11 @@ record SuspensionTransfer(Reduction reduction, Suspension holder, int waiterInde
     if (schedule.hasAction(Action.Sleep.class::isInstance)) {
       editor.insertAfter(holder.endIndex(), createStep(0, new Action.Sleep(SLACK_MILLIS)));
     }
-    return editor
-        .insertAfter(holder.endIndex(), createStep(0, new Action.ResumeThread(addedId)))
-        .buildSchedule();
+    editor.insertAfter(holder.endIndex(), createStep(0, new Action.ResumeThread(addedId)));
+    if (isLate && holder.findSession(schedule.getSteps()) != 0) {
+      editor.moveStep(holder.originIndex(), holder.endIndex());
+    }
+    return editor.buildSchedule();
   }
 
   private Optional<Preempt> findBlockingPoint() throws InterruptedException {

@@ -24,7 +24,9 @@
  *
  * <p>A fault that a bug does not need leaves its case. A power loss or a disk error becomes a kill,
  * and a kill becomes a pause or a partition, if the campaign lists that fault and the failure
- * remains. The remaining faults name the group.
+ * remains. The remaining faults name the group. On a single node, {@code ConditionRemoval} repeats
+ * these edits on the final schedule under several seeds, and {@code RaceNaming} brings the findings
+ * of one race to one form.
  */
 @NullMarked
 package isofarm.shrinker.reduction;

@@ -4,6 +4,7 @@ import isofarm.config.TargetSpec;
 import isofarm.execution.ActionSupport;
 import isofarm.history.step.Action;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
  * thus gets the weakest one in every case, and so one group.
  */
 public final class WeakerFaults {
+  private static final Set<Action.DiskError.Kind> SYNC_ERRORS =
+      Set.of(Action.DiskError.Kind.FAIL_SYNC, Action.DiskError.Kind.FAIL_WRITEBACK);
+
   private WeakerFaults() {}
 
   /** Returns a measure that each replacement reduces. */
@@ -40,10 +44,16 @@ public final class WeakerFaults {
       return Stream.of(replaceSteps(schedule, fault, List.of(plain), List.of(kill.createEnd())));
     } else if (start instanceof Action.DiskError error && fault.getLastIndex() > startIndex) {
       Action.Kill kill = new Action.Kill(error.node());
-      // The error may also serve to keep the later statements from changing the disk.
+      // The error may also serve to stop all changes of the disk, from its start or from its call.
+      Action stop =
+          error.afterCallCount() > 0 && SYNC_ERRORS.contains(error.kind())
+              ? kill.withOutputCount(Action.Kill.Output.SYNC, error.afterCallCount() + 1)
+              : kill;
       return Stream.of(
           replaceSteps(schedule, fault, List.of(), List.of(kill, kill.createEnd())),
-          replaceSteps(schedule, fault, List.of(kill), List.of(kill.createEnd())));
+          replaceSteps(schedule, fault, List.of(stop), List.of(kill.createEnd())));
+    } else if (start instanceof Action.HoldSync hold) {
+      return replaceHeldSync(schedule, fault, hold);
     } else if (!(start instanceof Action.Kill kill)
         || nodeCount == 1
         || kill.afterOutputCount() > 0
@@ -59,6 +69,25 @@ public final class WeakerFaults {
             fault,
             stalls,
             stalls.stream().map(stall -> new Action.Reset(stall.from(), stall.to())).toList()));
+  }
+
+  /** A kill while a sync is held is a kill during that sync. */
+  private static Stream<Schedule> replaceHeldSync(
+      Schedule schedule, Unit fault, Action.HoldSync hold) {
+    int endIndex = fault.stepIndexes().size() > 1 ? fault.getLastIndex() : schedule.countSteps();
+    for (int index = fault.getFirstIndex(); index < endIndex; index++) {
+      if (schedule.getStep(index).action() instanceof Action.Kill kill
+          && kill.node() == hold.node()) {
+        Action deferred = kill.withOutputCount(Action.Kill.Output.SYNC, hold.afterCallCount() + 1);
+        return Stream.of(
+            new ScheduleEditor(schedule)
+                .removeSteps(fault.stepIndexes())
+                .removeStep(index)
+                .insertAfter(fault.getFirstIndex(), ScheduleEditor.createStep(0, deferred))
+                .buildSchedule());
+      }
+    }
+    return Stream.empty();
   }
 
   private static List<Action.Stall> listStalls(int node, int nodeCount) {

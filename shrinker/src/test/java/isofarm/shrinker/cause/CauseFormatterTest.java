@@ -47,6 +47,17 @@ class CauseFormatterTest {
   }
 
   @Test
+  void statementsThatProduceAVolumeSeparateNoKeysBesideAFault() {
+    TriggerCondition append = new TriggerCondition(WorkloadFeature.APPEND);
+    TriggerCondition longValue = new TriggerCondition(WorkloadFeature.LONG_VALUE);
+
+    assertThat(CauseFormatter.selectKeyConditions(List.of(KILL, longValue, append)))
+        .containsExactly(KILL);
+    assertThat(CauseFormatter.selectKeyConditions(List.of(KILL, append)))
+        .containsExactly(KILL, append);
+  }
+
+  @Test
   void statementsOfARaceSeparateKeysOnlyWithoutAFault() {
     assertThat(CauseFormatter.selectKeyConditions(List.of(KILL, COMMIT_RACE)))
         .isEqualTo(CauseFormatter.selectKeyConditions(List.of(KILL, WRITE_RACE)))
