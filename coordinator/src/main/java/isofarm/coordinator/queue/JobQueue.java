@@ -53,11 +53,12 @@ public final class JobQueue {
     List<Entry> remaining = new ArrayList<>(candidates);
     while (!remaining.isEmpty()) {
       Entry entry = removeFirst(remaining, occupant);
-      if (isReservedForLargerJob(slot, entry, minUrgency, isPermitted)) {
-        continue;
-      }
+      // Thousands of replays can wait, and each idle slot would otherwise examine all of them.
       Optional<Assignment> assignment =
-          entry.queue.takeJob(slot, minUrgency, isPermitted.and(placement::hasFreeCores));
+          placement.acceptsCampaign(slot, entry.queue.campaignId, entry.queue.coreCount)
+                  && !isReservedForLargerJob(slot, entry, minUrgency, isPermitted)
+              ? entry.queue.takeJob(slot, minUrgency, isPermitted)
+              : Optional.empty();
       if (assignment.isPresent()) {
         placement.addAssignment(assignment.get());
         shares.addAssignment(assignment.get());

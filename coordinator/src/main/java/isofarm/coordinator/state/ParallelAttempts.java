@@ -15,12 +15,20 @@ import java.util.stream.IntStream;
 final class ParallelAttempts {
   private ParallelAttempts() {}
 
+  /**
+   * The first attempt omits long slices. Those of a sandboxed finding replay exactly, so the second
+   * usually succeeds, and further ones beside it would repeat its reduction.
+   */
+  private static int countSerialAttempts(FarmState state, Task.Reduce task) {
+    return state.getFinding(task.findingId()).upload.origin().target().usesSandbox() ? 2 : 1;
+  }
+
   /** Returns the next required attempt at the leased {@code job} that can start now. */
   static Optional<Job> findNextAttempt(FarmState state, CampaignRecord campaign, Job job) {
     JobRecord attempts = campaign.getJob(job.getId());
     if (campaign.state != CampaignState.DRAINING
         || !(job.task() instanceof Task.Reduce reduce)
-        || attempts.missCount == 0
+        || attempts.missCount < countSerialAttempts(state, reduce)
         // The job itself can be what fails or ends its workers.
         || attempts.failureCount + attempts.lostWorkerCount >= Backlog.MAX_FAILURE_COUNT
         || attempts.missCount + attempts.taskIds.size() >= Backlog.REQUIRED_ATTEMPT_COUNT) {

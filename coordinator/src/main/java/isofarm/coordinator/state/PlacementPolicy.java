@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a slot may run a job. */
@@ -29,6 +28,7 @@ final class PlacementPolicy implements Placement {
   private final Map<String, List<Assignment>> pendingByHost = new HashMap<>();
 
   private final Map<String, CoreCounts> coreCountsByWorkerId = new HashMap<>();
+  private final Map<String, List<HeldJob>> heldJobsByWorkerId = new HashMap<>();
   private final Map<String, Boolean> hasSandboxByCampaignId = new HashMap<>();
 
   private @Nullable Map<String, List<WorkerRecord>> liveWorkersByHost;
@@ -50,10 +50,6 @@ final class PlacementPolicy implements Placement {
     /** One worker may run several {@link ParallelAttempts}. */
     private static int getEffort(@Nullable Task task) {
       return task instanceof Task.Reduce reduce ? reduce.missCount() : 0;
-    }
-
-    boolean isSameJob(HeldJob other) {
-      return !jobId.isEmpty() && equals(other);
     }
   }
 
@@ -78,6 +74,10 @@ final class PlacementPolicy implements Placement {
         .add(assignment);
     getCoreCounts(assignment.slot().worker())
         .setCount(assignment.slot().index(), assignment.coreCount());
+    // A new seed is neither a suspect nor another job.
+    if (assignment.job().task() != null) {
+      getHeldJobs(assignment.slot().worker()).add(HeldJob.fromAssignment(assignment));
+    }
   }
 
   @Override
@@ -85,9 +85,7 @@ final class PlacementPolicy implements Placement {
     Slot slot = assignment.slot();
     Job job = assignment.job();
     CampaignRecord campaign = state.getCampaign(job.campaignId());
-    if (SetupPolicy.isBackingOff(state, campaign, slot.worker().id())
-        || !mayStartInstance(slot, campaign)
-        || isReservedForSandbox(slot, job, campaign)) {
+    if (!mayOpenBuild(slot, campaign) || isReservedForSandbox(slot, job, campaign)) {
       return false;
     }
     if (job.task() instanceof Task.Retest && isReservedForFuzzing(slot, campaign)) {
@@ -102,10 +100,19 @@ final class PlacementPolicy implements Placement {
       return false;
     }
     HeldJob added = HeldJob.fromAssignment(assignment);
-    List<HeldJob> held = listHeldJobs(slot.worker());
+    List<HeldJob> held = getHeldJobs(slot.worker());
     // With one suspect per worker, a job that kills workers does not use up other jobs' attempts.
-    return (!isSuspect(added) || held.stream().noneMatch(this::isSuspect))
-        && held.stream().noneMatch(added::isSameJob);
+    return (!isSuspect(added) || held.stream().noneMatch(this::isSuspect)) && !held.contains(added);
+  }
+
+  @Override
+  public boolean acceptsCampaign(Slot slot, String campaignId, int coreCount) {
+    return hasFreeCores(slot, coreCount) && mayOpenBuild(slot, state.getCampaign(campaignId));
+  }
+
+  private boolean mayOpenBuild(Slot slot, CampaignRecord campaign) {
+    return !SetupPolicy.isBackingOff(state, campaign, slot.worker().id())
+        && mayStartInstance(slot, campaign);
   }
 
   /**
@@ -199,13 +206,10 @@ final class PlacementPolicy implements Placement {
   }
 
   /** Only a slot's newest lease runs. A job with more cores than the worker has runs alone. */
-  @Override
-  public boolean hasFreeCores(Assignment assignment) {
-    WorkerIdentity worker = assignment.slot().worker();
-    CoreCounts counts = getCoreCounts(worker);
-    int otherCount =
-        counts.sum - counts.countsBySlotIndex.getOrDefault(assignment.slot().index(), 0);
-    return otherCount == 0 || otherCount + assignment.coreCount() <= worker.slotCount();
+  private boolean hasFreeCores(Slot slot, int coreCount) {
+    CoreCounts counts = getCoreCounts(slot.worker());
+    int otherCount = counts.sum - counts.countsBySlotIndex.getOrDefault(slot.index(), 0);
+    return otherCount == 0 || otherCount + coreCount <= slot.worker().slotCount();
   }
 
   private CoreCounts getCoreCounts(WorkerIdentity worker) {
@@ -221,13 +225,13 @@ final class PlacementPolicy implements Placement {
         });
   }
 
-  private List<HeldJob> listHeldJobs(WorkerIdentity worker) {
-    return Stream.concat(
-            state.getLeaseIndex().getLeases(worker.id()).stream().map(HeldJob::fromLease),
-            pendingByHost.getOrDefault(worker.host(), List.of()).stream()
-                .filter(assignment -> assignment.slot().worker().id().equals(worker.id()))
-                .map(HeldJob::fromAssignment))
-        .toList();
+  private List<HeldJob> getHeldJobs(WorkerIdentity worker) {
+    return heldJobsByWorkerId.computeIfAbsent(
+        worker.id(),
+        workerId ->
+            state.getLeaseIndex().getLeases(workerId).stream()
+                .map(HeldJob::fromLease)
+                .collect(Collectors.toCollection(ArrayList::new)));
   }
 
   private boolean isSuspect(HeldJob job) {

@@ -6,6 +6,7 @@ import isofarm.api.campaign.CampaignState;
 import isofarm.api.work.ResultStatus;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import isofarm.config.ExecutionMode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +64,20 @@ class ParallelAttemptsTest {
     farm.reportResult("a", attempts.get(0), new TaskResult.Released());
 
     assertThat(leaseReductions(2)).extracting(Task.Reduce::missCount).containsExactly(1);
+  }
+
+  @Test
+  void sandboxedFindingGetsItsSecondAttemptAlone() {
+    assertThat(leaseReductions(3)).hasSize(3);
+    farm.findingTarget = farm.findingTarget.withExecution(ExecutionMode.SANDBOX);
+    farm.addFinding(campaignId, "sandboxed");
+    farm.reportResult("a", leaseReductions(1).get(0), FarmDriver.NOT_REPRODUCED);
+
+    List<Task.Reduce> second = leaseReductions(3);
+    assertThat(second).extracting(Task.Reduce::missCount).containsExactly(1);
+    farm.reportResult("a", second.get(0), FarmDriver.NOT_REPRODUCED);
+
+    assertThat(leaseReductions(3)).extracting(Task.Reduce::missCount).containsExactly(2, 3);
   }
 
   private List<Task.Reduce> leaseReductions(int count) {
