@@ -103,23 +103,20 @@ class BackgroundConversionTest {
   }
 
   @Test
-  void historyThatFailsNativelyIsNotAttributedToARace() throws Exception {
+  void historyThatFailsWithoutARaceIsNotAttributedToOne() throws Exception {
     int stepCount = finding.counterexample().steps().size();
     Shrinker shrinker = createShrinker(isSuspendedAt(3).or(steps -> steps.size() >= stepCount));
 
     assertThat(findReducedLocations(shrinker)).isEmpty();
-    assertThat(hasReplayedInSandbox()).isFalse();
   }
 
   @Test
-  void chanceHitOfTheHistoryDoesNotPreventTheConversion() throws Exception {
+  void raceThatRecursInEachNativeReplayOfTheHistoryIsConverted() throws Exception {
     int stepCount = finding.counterexample().steps().size();
-    Predicate<List<Step>> isFirstWholeReplay =
-        steps ->
-            steps.size() >= stepCount
-                && replayed.stream().filter(each -> each.size() >= stepCount).count() == 1;
+    Predicate<List<Step>> isNativeHistory =
+        steps -> steps.size() >= stepCount && SandboxSteps.findSeed(steps).isEmpty();
 
-    assertThat(findReducedLocations(createShrinker(isSuspendedAt(3).or(isFirstWholeReplay))))
+    assertThat(findReducedLocations(createShrinker(isSuspendedAt(3).or(isNativeHistory))))
         .contains(List.of(formatLocation(3)));
   }
 

@@ -7,7 +7,18 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import isofarm.base.Json;
+import isofarm.checker.Checker;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
+import isofarm.history.finding.Counterexample;
+import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.format.FindingFormat;
+import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.sandbox.Sandbox;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +91,34 @@ class PreemptionIT {
   void backgroundThreadIsSuspendedWhileAClientCommits() throws Exception {
     assertThat(shrinkFirstFinding("UNLOCKED_COMPACTION", 3_000))
         .contains("a background thread is suspended in collect_garbage");
+  }
+
+  @Test
+  void nativeFindingOfABackgroundRaceGetsAnExactCase() throws Exception {
+    Path campaign = buildServer("broken", "", "UNLOCKED_COMPACTION");
+    Request begin = new Request(Verb.BEGIN, "serializable", "");
+    List<Step> history = new ArrayList<>();
+    for (int number = 0; number < 2_000; number++) {
+      history.add(new Step(1, begin, Reply.OK, 0));
+      history.add(new Step(1, new Request(Verb.PUT, "key" + number, "v" + number), Reply.OK, 0));
+      history.add(new Step(1, Request.COMMIT, Reply.OK, 0));
+    }
+    history.add(new Step(2, begin, Reply.OK, 0));
+    history.add(new Step(2, new Request(Verb.GET, "key1000", ""), Reply.NIL, 0));
+    history.add(new Step(2, Request.COMMIT, Reply.OK, 0));
+    Campaign settings = CampaignFile.readCampaign(campaign);
+    Path finding = directory.resolve("lost.finding");
+    FindingFormat.writeFinding(
+        finding,
+        new Finding(
+            RunOrigin.forCampaign(settings, 1, Json.MAPPER.createObjectNode(), "race-server"),
+            new Counterexample(
+                history, Checker.checkSteps(history, settings.model()).anomalies().get(0))));
+
+    Result shrink = assertExitCode(1, "shrink", finding, "--campaign", campaign, "--out=out");
+
+    assertThat(shrink.toString())
+        .contains("a background thread is suspended in collect_garbage", "10 of 10 replays");
   }
 
   @Test

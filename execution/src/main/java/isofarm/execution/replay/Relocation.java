@@ -162,7 +162,8 @@ public final class Relocation {
 
   /**
    * A survey offers only the plain accesses that are known to race, and no run may have sampled
-   * this build. A partial fix can move any window to such an access.
+   * this build. A partial fix can move any window to such an access. A preemption without a stack
+   * asks for them by naming a plain access, which need not exist.
    */
   private void learnAccesses(Surveyor surveyor, List<Step> schedule, List<Suspension> pending)
       throws InterruptedException {
@@ -171,11 +172,12 @@ public final class Relocation {
             .map(Suspension::preempt)
             .filter(
                 preempt ->
-                    !preempt.stack().isEmpty()
-                        && !learnedLocations.contains(preempt.location())
-                        && !surveyor.isOwnLocation(preempt.location())
-                        && (preempt.isAtPlainAccess()
-                            || preempt.move() == Action.Preempt.Move.SIMILAR))
+                    !learnedLocations.contains(preempt.location())
+                        && (preempt.stack().isEmpty()
+                            ? preempt.isAtPlainAccess()
+                            : !surveyor.isOwnLocation(preempt.location())
+                                && (preempt.isAtPlainAccess()
+                                    || preempt.move() == Action.Preempt.Move.SIMILAR)))
             .map(Action.Preempt::location)
             .toList();
     if (schedule.size() <= MAX_SAMPLED_STEP_COUNT && !newLocations.isEmpty()) {

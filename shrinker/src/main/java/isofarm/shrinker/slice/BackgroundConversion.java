@@ -1,12 +1,13 @@
 package isofarm.shrinker.slice;
 
+import isofarm.execution.replay.Replayer;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action;
 import isofarm.shrinker.reduction.SearchContext;
 import isofarm.shrinker.schedule.Linearizations;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
-import isofarm.shrinker.slice.ProofSlice.UncitedReads;
+import isofarm.shrinker.slice.ProofSlice.Reads;
 import isofarm.shrinker.trial.BaselineCheck;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
@@ -44,6 +45,8 @@ public final class BackgroundConversion {
   /** The orders of a slice's raced statements in which their overlaps are tried. */
   private static final int ORDER_COUNT = 8;
 
+  private static final int MIN_IDLE_SLOT_COUNT = 2;
+
   // The total weights of the kinds of window.
   private static final double STALE_READ_WEIGHT = 8;
   private static final double OVERLAP_WEIGHT = 3;
@@ -62,21 +65,39 @@ public final class BackgroundConversion {
     this.waivedBuilds = waivedBuilds;
   }
 
-  static boolean isConvertible(SearchContext context, Recording finding)
+  private static boolean isConvertible(SearchContext context, Recording finding)
       throws InterruptedException {
     return !finding.schedule().hasFault()
         && !Neighborhood.hasMembers(finding.schedule())
         && context.evaluator().canPreempt();
   }
 
-  /** Returns a sandboxed recording with the failure of {@code finding}, which is convertible. */
+  /** Returns a sandboxed recording with the failure of {@code finding}, if it finds one. */
   Optional<Recording> convertFinding(SearchContext context, Recording finding)
+      throws InterruptedException {
+    if (!isConvertible(context, finding)) {
+      return Optional.empty();
+    } else if (finding.isRepeated()) {
+      return findHit(context, finding);
+    }
+    Replayer replayer = context.evaluator().getReplayer();
+    try (SerialControl control = new SerialControl(context.model(), finding, replayer)) {
+      // With fewer slots, the control would take the time of the search.
+      if (replayer.countIdleSlots() >= MIN_IDLE_SLOT_COUNT) {
+        control.startReplay();
+      }
+      Optional<Recording> hit = findHit(context, finding);
+      return hit.isPresent() && control.failsWithoutRace() ? Optional.empty() : hit;
+    }
+  }
+
+  private Optional<Recording> findHit(SearchContext context, Recording finding)
       throws InterruptedException {
     ProofSlice proof = new ProofSlice(finding);
     Oracle oracle = new ObservationMatcher(context.model(), finding, proof);
     List<Recording> waivedHits = new ArrayList<>();
-    Schedule narrow = proof.createSlice(UncitedReads.NONE);
-    Schedule witnessed = proof.createSlice(UncitedReads.WITNESSES);
+    Schedule narrow = proof.createSlice(Reads.CITED);
+    Schedule witnessed = proof.createSlice(Reads.WITNESSES);
     Optional<Recording> hit = Optional.empty();
     if (witnessed.countSteps() > narrow.countSteps()) {
       List<RaceWindow> windows = listWindows(context, proof, witnessed, 1);
@@ -86,8 +107,13 @@ public final class BackgroundConversion {
       Schedule wide =
           finding.isRepeated()
               ? finding.schedule().removeSteps(step -> step.action() instanceof Action.Repeat)
-              : proof.createSlice(UncitedReads.OWN);
+              : proof.createSlice(Reads.OWN);
       List<RaceWindow> windows = listWindows(context, proof, narrow, 1);
+      windows.addAll(
+          RaceWindow.scaleWeights(
+              BackgroundWindows.listStaleReadWindows(
+                  context, proof, proof.createSlice(Reads.UNCACHED)),
+              STALE_READ_WEIGHT));
       windows.addAll(listWindows(context, proof, wide, WIDE_SLICE_FACTOR));
       hit = searchWindows(context, oracle, windows, 1, waivedHits);
     }
@@ -105,8 +131,8 @@ public final class BackgroundConversion {
     Duration timeLimit = context.effort() == 0 ? FIRST_TIME_LIMIT : LATER_TIME_LIMIT;
     long endNanos = clock.getAsLong() + timeLimit.toNanos() / limitDivisor;
     int replayLimit = MAX_REPLAY_COUNT / limitDivisor;
-    WindowSearch search =
-        new WindowSearch(
+    SuspensionSearch search =
+        new SuspensionSearch(
             context,
             oracle,
             windows,
@@ -137,6 +163,10 @@ public final class BackgroundConversion {
     for (Schedule order : listOrders(history, slice)) {
       Overlap.listOverlaps(history, order)
           .forEach(each -> overlapping.add(RaceConversion.createWindow(order, each)));
+    }
+    if (context.effort() > 0) {
+      // Sampling takes up to a second for each step, and a campaign's runs have mostly done it.
+      overlapping.replaceAll(each -> each.withPlainAccesses(history));
     }
     BiConsumer<List<RaceWindow>, Double> addKind =
         (added, weight) -> windows.addAll(RaceWindow.scaleWeights(added, factor * weight));

@@ -29,6 +29,9 @@ final class BackgroundWindows {
   /** A window without a suspension takes one replay. It comes first, as the simplest trigger. */
   private static final double SERIAL_WEIGHT = 4;
 
+  /** A commit whose write another transaction has read was seldom the one that lost the race. */
+  private static final double VISIBLE_COMMIT_WEIGHT = 0.02;
+
   /** Enough for several flushes of a small buffer, and so for a compaction. */
   private static final int OUTER_TRANSACTION_COUNT = 8;
 
@@ -43,6 +46,8 @@ final class BackgroundWindows {
   /** Fires every timer of up to a second, and is shorter than a suspension. */
   private static final int INNER_SLEEP_MILLIS = 1_100;
 
+  private static final int NO_STEP = -1;
+
   /** Steps that start background work. The last one, the trigger, can have a preemption. */
   private record Stimulus(Supplier<List<Step>> steps, boolean isTask, double weight) {}
 
@@ -56,6 +61,9 @@ final class BackgroundWindows {
 
   private final List<RaceWindow> windows = new ArrayList<>();
 
+  /** The step after which the next windows run background work to its end. */
+  private int settledIndex = NO_STEP;
+
   private BackgroundWindows(SearchContext context, Schedule slice) {
     this.context = context;
     this.slice = slice;
@@ -68,28 +76,40 @@ final class BackgroundWindows {
   static List<RaceWindow> listStaleReadWindows(
       SearchContext context, ProofSlice proof, Schedule slice) {
     BackgroundWindows builder = new BackgroundWindows(context, slice);
-    Schedule history = proof.getHistory();
-    for (StaleRead stale : proof.listStaleReads()) {
-      int readIndex = slice.findIndex(history.getId(stale.readIndex()));
-      int commitIndex = slice.findIndex(history.getId(stale.findCommitIndex(history.getSteps())));
-      builder.insertBackgroundWork(IntStream.of(commitIndex));
-      builder.insertBackgroundWork(IntStream.of(readIndex - 1));
-      builder.suspendBackgroundWork(readIndex, readIndex, 2);
-      builder.suspendBackgroundWork(commitIndex, readIndex - 1, 1);
-      builder.suspendBackgroundWork(commitIndex, commitIndex, 1);
-      builder.suspendStatement(commitIndex, commitIndex, 1);
-      // An earlier witness that lacks the write shows that the loss came before it.
-      proof.getWitnesses().keySet().stream()
-          .filter(index -> index < stale.readIndex() && !stale.isVisibleIn(history.getStep(index)))
-          .map(index -> slice.findIndex(history.getId(index)))
-          .filter(index -> index > commitIndex)
-          .forEach(
-              index -> {
-                builder.suspendBackgroundWork(commitIndex, index - 1, 1);
-                builder.suspendBackgroundWork(index, readIndex, 1);
-              });
-    }
+    proof.listStaleReads().forEach(stale -> builder.addStaleReadWindows(proof, stale));
     return builder.windows;
+  }
+
+  private void addStaleReadWindows(ProofSlice proof, StaleRead stale) {
+    Schedule history = proof.getHistory();
+    int readIndex = slice.findIndex(history.getId(stale.readIndex()));
+    int commitIndex = slice.findIndex(history.getId(stale.findCommitIndex(history.getSteps())));
+    // The version that the read has found may have reached the disk long before the lost ones.
+    settledIndex =
+        stale.streamEarlierCommits(slice.getSteps(), commitIndex, true).max().orElse(NO_STEP);
+    int firstLostIndex =
+        stale
+            .streamEarlierCommits(slice.getSteps(), commitIndex, false)
+            .filter(index -> index > settledIndex)
+            .min()
+            .orElse(commitIndex);
+    // An earlier witness that lacks the write shows that the loss came before it.
+    int firstReadIndex =
+        proof.getWitnesses().keySet().stream()
+            .filter(index -> !stale.isVisibleIn(history.getStep(index)))
+            .mapToInt(index -> slice.findIndex(history.getId(index)))
+            .filter(index -> index > commitIndex)
+            .reduce(readIndex, Math::min);
+    insertBackgroundWork(IntStream.of(commitIndex));
+    insertBackgroundWork(IntStream.of(firstReadIndex - 1));
+    suspendBackgroundWork(firstReadIndex, NO_STEP, readIndex, 2);
+    suspendBackgroundWork(readIndex, NO_STEP, readIndex, 2);
+    suspendBackgroundWork(firstLostIndex, commitIndex, firstReadIndex - 1, 1);
+    suspendBackgroundWork(firstLostIndex, commitIndex, commitIndex, 1);
+    boolean wasVisible =
+        proof.getWitnesses().keySet().stream()
+            .anyMatch(index -> stale.isVisibleIn(history.getStep(index)));
+    suspendStatement(commitIndex, commitIndex, wasVisible ? VISIBLE_COMMIT_WEIGHT : 1);
   }
 
   /** Returns the windows around every statement of {@code slice}. */
@@ -101,7 +121,9 @@ final class BackgroundWindows {
     for (int index = 0; index < slice.countSteps(); index++) {
       if (slice.getStep(index).isRequest()) {
         builder.insertBackgroundWork(IntStream.of(index));
-        builder.suspendBackgroundWork(index, index, slice.getStep(index).isOperation() ? 2 : 1);
+        Step step = slice.getStep(index);
+        builder.suspendBackgroundWork(
+            index, step.hasVerb(Verb.COMMIT) ? index : NO_STEP, index, step.isOperation() ? 2 : 1);
         builder.suspendStatement(index, index, 1);
       }
     }
@@ -118,19 +140,29 @@ final class BackgroundWindows {
 
   /** Runs background work to its end after each step of {@code indexes}. */
   private void insertBackgroundWork(IntStream indexes) {
-    ScheduleEditor editor = RaceWindow.createEditor(slice);
-    indexes.forEach(index -> insertSteps(editor, index, createTimerStimulus()));
+    ScheduleEditor editor = createEditor();
+    indexes.forEach(index -> insertSteps(editor, index, createCompleteStimulus()));
     addWindow(editor, SERIAL_WEIGHT);
   }
 
-  /** Suspends background work during the steps from {@code firstIndex} to {@code lastIndex}. */
-  private void suspendBackgroundWork(int firstIndex, int lastIndex, double weight) {
+  private ScheduleEditor createEditor() {
+    ScheduleEditor editor = RaceWindow.createEditor(slice);
+    return settledIndex == NO_STEP
+        ? editor
+        : insertSteps(editor, settledIndex, createCompleteStimulus());
+  }
+
+  /**
+   * Suspends background work during the steps from {@code firstIndex} to {@code lastIndex}. Other
+   * background work follows the step {@code innerIndex}.
+   */
+  private void suspendBackgroundWork(int firstIndex, int innerIndex, int lastIndex, double weight) {
     for (Stimulus stimulus : listOuterStimuli()) {
-      ScheduleEditor editor = RaceWindow.createEditor(slice);
+      ScheduleEditor editor = createEditor();
       insertSteps(editor, firstIndex - 1, stimulus.steps.get());
       editor.insertAfter(firstIndex - 1, RaceWindow.createPreemption(!stimulus.isTask));
-      if (slice.getStep(firstIndex).hasVerb(Verb.COMMIT)) {
-        insertSteps(editor, firstIndex, createInnerStimulus());
+      if (innerIndex != NO_STEP) {
+        insertSteps(editor, innerIndex, createInnerStimulus());
       }
       addWindow(editor.insertAfter(lastIndex, RaceWindow.RESUMPTION), weight * stimulus.weight);
     }
@@ -138,8 +170,7 @@ final class BackgroundWindows {
 
   /** Suspends the statement at {@code index} during the steps up to {@code lastIndex}. */
   private void suspendStatement(int index, int lastIndex, double weight) {
-    ScheduleEditor editor =
-        RaceWindow.createEditor(slice).insertAfter(index, RaceWindow.createPreemption(false));
+    ScheduleEditor editor = createEditor().insertAfter(index, RaceWindow.createPreemption(false));
     insertSteps(editor, lastIndex, createInnerStimulus());
     addWindow(editor.insertAfter(lastIndex, RaceWindow.RESUMPTION), weight);
   }
@@ -167,6 +198,12 @@ final class BackgroundWindows {
   private List<Step> createTimerStimulus() {
     List<Step> steps = fillers.createTransactions(unusedSession, OUTER_TRANSACTION_COUNT, scale);
     steps.add(ScheduleEditor.createStep(0, new Action.Sleep(OUTER_SLEEP_MILLIS * scale)));
+    return steps;
+  }
+
+  private List<Step> createCompleteStimulus() {
+    List<Step> steps = createTimerStimulus();
+    context.target().tasks().forEach(task -> steps.add(createTask(unusedSession, task)));
     return steps;
   }
 

@@ -18,9 +18,9 @@ import java.util.Optional;
 
 /**
  * Decides whether a replay of a {@link ProofSlice} fails as {@code finding} did. It must have the
- * finding's own proof, or else an anomaly in which each cited read sees the same writes: the
- * checker finds a shorter cycle in a slice than in its history. Each witness in the replay must
- * agree with the history too.
+ * finding's own proof, or else an anomaly in which each cited read of the slice sees the same
+ * writes: the checker finds a shorter cycle in a slice than in its history. Each witness in the
+ * replay must agree with the history too.
  */
 record ObservationMatcher(ConsistencyModel model, Recording finding, ProofSlice proof)
     implements Oracle {
@@ -73,10 +73,9 @@ record ObservationMatcher(ConsistencyModel model, Recording finding, ProofSlice 
 
   private boolean seesSameWrites(Observation cited, Schedule recorded, Transactions replayed) {
     Optional<Step> read =
-        findStep(recorded, proof.getTransactions().getStatement(cited).stepIndex())
-            .filter(ObservationMatcher::hasResult);
-    if (read.isEmpty()) {
-      return false;
+        findStep(recorded, proof.getTransactions().getStatement(cited).stepIndex());
+    if (read.filter(ObservationMatcher::hasResult).isEmpty()) {
+      return read.isEmpty();
     }
     Optional<String> expected = Optional.ofNullable(cited.value());
     Optional<String> actual = InitialValues.streamReadValues(read.get(), cited.key()).findFirst();

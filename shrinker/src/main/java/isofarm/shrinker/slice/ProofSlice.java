@@ -25,14 +25,16 @@ import java.util.stream.IntStream;
  */
 final class ProofSlice {
   /**
-   * The uncited reads of the cited keys that a slice keeps. They can be the trigger or evidence,
-   * but can also fill a cache that the rest of the history had evicted.
+   * The reads of the cited keys that a slice keeps. A read can be the trigger or evidence, but can
+   * also fill a cache that the rest of the history had evicted.
    */
-  enum UncitedReads {
-    NONE,
-    /** See {@link StaleRead#listWitnessIndexes}. */
+  enum Reads {
+    CITED,
+    /** The cited ones, except those that saw a write before a stale read missed it. */
+    UNCACHED,
+    /** Also those of {@link StaleRead#listWitnessIndexes}. */
     WITNESSES,
-    /** Those of the slice's own transactions. */
+    /** All that the slice's transactions have. */
     OWN
   }
 
@@ -126,15 +128,23 @@ final class ProofSlice {
   }
 
   /** Returns the slice after a put of its initial values. Its steps keep their identifiers. */
-  Schedule createSlice(UncitedReads reads) {
+  Schedule createSlice(Reads reads) {
     BitSet candidates = (BitSet) transactionIndexes.clone();
     BitSet indexes = (BitSet) citedIndexes.clone();
-    if (reads == UncitedReads.WITNESSES) {
+    if (reads == Reads.WITNESSES) {
       witnesses.keySet().forEach(index -> addTransaction(candidates, index));
       witnesses.keySet().forEach(indexes::set);
+    } else if (reads == Reads.UNCACHED) {
+      for (StaleRead stale : staleReads) {
+        citedIndexes.stream()
+            .filter(index -> index < stale.readIndex() && index > stale.writer().endIndex())
+            .filter(index -> stale.isVisibleIn(history.getStep(index)))
+            .filter(index -> history.getStep(index).request().coversKey(stale.key()))
+            .forEach(indexes::clear);
+      }
     }
     candidates.stream()
-        .filter(index -> isKept(history.getStep(index), reads == UncitedReads.OWN))
+        .filter(index -> isKept(history.getStep(index), reads == Reads.OWN))
         .forEach(indexes::set);
     // The tasks before the first transaction create indexes.
     IntStream.range(0, history.countSteps())

@@ -46,7 +46,7 @@ final class RaceConversion {
             .limit(MAX_STATEMENT_COUNT)
             .map(each -> createWindow(slice, each))
             .toList();
-    return new WindowSearch(
+    return new SuspensionSearch(
             context,
             new FailureMatcher(context.model(), finding, Criterion.SAME_KIND),
             windows,

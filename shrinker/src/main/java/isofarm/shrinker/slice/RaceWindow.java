@@ -14,7 +14,7 @@ import java.util.List;
  * A sandboxed schedule with at most one suspension, whose location is still to be chosen. Its
  * replay lists the locations.
  *
- * @param weight its share of the replays of a {@link WindowSearch}
+ * @param weight its share of the replays of a {@link SuspensionSearch}
  */
 record RaceWindow(Schedule schedule, double weight) {
   private static final int PREEMPTION_ID = 1;
@@ -27,10 +27,12 @@ record RaceWindow(Schedule schedule, double weight) {
 
   /** Returns the step that suspends a thread; with {@code isBackground}, not that of a client. */
   static Step createPreemption(boolean isBackground) {
-    return ScheduleEditor.createStep(
-        0,
-        new Preempt(PREEMPTION_ID, "", 1, isBackground, List.of())
-            .withMove(Preempt.Move.SIMILAR, 0));
+    return ScheduleEditor.createStep(0, createPlaceholder("", isBackground));
+  }
+
+  private static Preempt createPlaceholder(String location, boolean isBackground) {
+    return new Preempt(PREEMPTION_ID, location, 1, isBackground, List.of())
+        .withMove(Preempt.Move.SIMILAR, 0);
   }
 
   /** Returns an editor of {@code slice} with a seed, and in which no statements race. */
@@ -55,6 +57,15 @@ record RaceWindow(Schedule schedule, double weight) {
     return windows.stream()
         .map(each -> new RaceWindow(each.schedule, each.weight * total / Math.max(1, sum)))
         .toList();
+  }
+
+  /**
+   * Makes the replay list plain accesses even if no run has sampled the build. A worker samples
+   * them once for each {@code history}.
+   */
+  RaceWindow withPlainAccesses(Schedule history) {
+    String name = "shared_access:" + Long.toHexString(history.hashActions());
+    return new RaceWindow(withLocation(createPlaceholder(name, false)), weight);
   }
 
   /**

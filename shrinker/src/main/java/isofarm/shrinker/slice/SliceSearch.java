@@ -1,7 +1,5 @@
 package isofarm.shrinker.slice;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.history.proof.Anomaly;
@@ -231,15 +229,9 @@ public final class SliceSearch {
         : resumeFrom(new FailingSlice(converted.get(), ReplayMode.ACCELERATED));
   }
 
-  private boolean isConvertible(Recording start) throws InterruptedException {
-    return conversion != null && BackgroundConversion.isConvertible(context, start);
-  }
-
   private Optional<Recording> convertBackgroundRace(Recording start) throws InterruptedException {
     Optional<Recording> converted =
-        isConvertible(start)
-            ? requireNonNull(conversion).convertFinding(context, start)
-            : Optional.empty();
+        conversion == null ? Optional.empty() : conversion.convertFinding(context, start);
     return converted.isEmpty()
         ? converted
         : resumeFrom(new FailingSlice(converted.get(), ReplayMode.ACCELERATED));
@@ -365,7 +357,8 @@ public final class SliceSearch {
       return reducedPlain;
     }
     Optional<Recording> converted = convertRace(start);
-    if (converted.isEmpty() && finding.failure() instanceof Anomaly) {
+    // Unlike a long history, a block has a statistical path, which later attempts take at once.
+    if (converted.isEmpty() && context.effort() <= 1 && finding.failure() instanceof Anomaly) {
       converted = convertBackgroundRace(start);
     }
     if (converted.isPresent()) {
@@ -446,10 +439,7 @@ public final class SliceSearch {
     Stage sameKey = new Stage(firstMode, Criterion.SAME_KEY, false, slices.listSparseSlices());
     if (context.effort() == 0) {
       result = runStages(List.of(dense.get(0), sameKey));
-      // A race of the same build must not take the place of a bug that needs the whole history.
-      return result.isPresent() || !isConvertible(finding) || isHistoryFailing()
-          ? result
-          : convertBackgroundRace(finding);
+      return result.isPresent() ? result : convertBackgroundRace(finding);
     }
     result = runStages(List.of(sameKey));
     for (int index = 1; index < modes.size() && result.isEmpty(); index++) {
@@ -464,11 +454,9 @@ public final class SliceSearch {
                     Math.min(context.effort(), context.countSleepDurations()))));
     result = result.isPresent() ? result : runStages(List.of(sleeping));
     result = result.isPresent() ? result : searchRepeatedSlice();
-    if (result.isPresent()) {
-      return result;
-    }
+    result = result.isPresent() ? result : convertBackgroundRace(finding);
     // Long dense slices are worth their replays only if the whole history fails.
-    return isHistoryFailing() ? runStages(dense) : convertBackgroundRace(finding);
+    return result.isPresent() || !isHistoryFailing() ? result : runStages(dense);
   }
 
   private boolean isHistoryFailing() throws InterruptedException {

@@ -11,17 +11,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read or an append that has missed an earlier commit. Most proofs have one, however long their
  * cycle is. This only guides a search, so it ignores savepoints.
  *
+ * @param value what the cited read returned
  * @param readIndex the step of that read or append
  * @param write the last write of {@code writer} on {@code key}
  */
-record StaleRead(String key, int readIndex, Transaction writer, Request write) {
+record StaleRead(
+    String key, @Nullable String value, int readIndex, Transaction writer, Request write) {
   /** Returns the committed writers of {@code key}, in the order of their ends. */
   static List<Transaction> listWriters(Transactions transactions, String key) {
     return transactions.listTransactions().stream()
@@ -55,7 +60,8 @@ record StaleRead(String key, int readIndex, Transaction writer, Request write) {
       if (last.verb().carriesValue()
           ? value == null || !value.contains(last.second())
           : value != null && position == earlierCount - 1) {
-        return Optional.of(new StaleRead(read.key(), readIndex, writers.get(position), last));
+        return Optional.of(
+            new StaleRead(read.key(), value, readIndex, writers.get(position), last));
       } else if (!writes.stream().allMatch(StaleRead::isAppend)) {
         break;
       }
@@ -69,19 +75,45 @@ record StaleRead(String key, int readIndex, Transaction writer, Request write) {
   }
 
   int findCommitIndex(List<Step> history) {
-    return writer
-        .stepIndexes()
-        .intStream()
-        .filter(index -> history.get(index).hasVerb(Verb.COMMIT))
-        .findFirst()
-        .orElse(writer.id());
+    return findNextCommit(history, writer.id()).orElse(writer.id());
+  }
+
+  /** Returns the COMMIT of the transaction that has the step {@code index}, if it has one. */
+  private static OptionalInt findNextCommit(List<Step> steps, int index) {
+    return IntStream.range(index + 1, steps.size())
+        .filter(next -> steps.get(next).session() == steps.get(index).session())
+        .takeWhile(next -> !steps.get(next).hasVerb(Verb.BEGIN))
+        .filter(next -> steps.get(next).hasVerb(Verb.COMMIT))
+        .findFirst();
+  }
+
+  /**
+   * Returns the commits in {@code slice} before the step {@code endIndex} that write the key.
+   *
+   * @param isVisible whether to return those of a write that the cited read shows, or of another
+   */
+  IntStream streamEarlierCommits(List<Step> slice, int endIndex, boolean isVisible) {
+    return IntStream.range(0, endIndex)
+        .filter(index -> slice.get(index).isOperation())
+        .filter(
+            index -> {
+              Request request = slice.get(index).request();
+              return request.verb().isWrite()
+                  && request.coversKey(key)
+                  && isVisible
+                      == (value != null
+                          && request.verb().carriesValue()
+                          && value.contains(request.second()));
+            })
+        .flatMap(index -> findNextCommit(slice, index).stream())
+        .filter(index -> index < endIndex);
   }
 
   /** Returns whether the reply of {@code read} shows the write. */
   boolean isVisibleIn(Step read) {
     Stream<String> values = InitialValues.streamReadValues(read, key);
     return write.verb().carriesValue()
-        ? values.anyMatch(value -> value.contains(write.second()))
+        ? values.anyMatch(each -> each.contains(write.second()))
         : values.findAny().isEmpty();
   }
 

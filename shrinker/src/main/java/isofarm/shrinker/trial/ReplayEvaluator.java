@@ -231,6 +231,11 @@ public final class ReplayEvaluator {
     return sandboxCheck.permitsSandbox();
   }
 
+  /** Returns the replayer, for a replay that runs beside the trials and outside their budget. */
+  public Replayer getReplayer() {
+    return replayer;
+  }
+
   public ReplayCost getCost() {
     return cost;
   }

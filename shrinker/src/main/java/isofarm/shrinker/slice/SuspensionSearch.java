@@ -24,7 +24,7 @@ import java.util.function.IntPredicate;
  * Replays each {@link RaceWindow} with one location after another, as many at once as there are
  * slots. The windows advance in proportion to their weights, until they have no location left.
  */
-final class WindowSearch {
+final class SuspensionSearch {
   private static final SequentialTest SINGLE_REPLAY_TEST = SequentialTest.forAbsence(0.95, 0.05);
 
   /** The progress of one window. */
@@ -57,7 +57,7 @@ final class WindowSearch {
    * @param windows of equal ones, only the first counts
    * @param hasBudget decides by the number of replays so far whether another may start
    */
-  WindowSearch(
+  SuspensionSearch(
       SearchContext context, Oracle oracle, List<RaceWindow> windows, IntPredicate hasBudget) {
     this.context = context;
     this.oracle = oracle;
@@ -106,7 +106,7 @@ final class WindowSearch {
         cursor.rank++ == 0 ? window.schedule() : window.withLocation(cursor.locations.remove()),
         (schedule, replay) -> {
           cursor.locations.addAll(window.orderLocations(replay.locations(), context.effort()));
-          if (replay.steps().stream().noneMatch(WindowSearch::isMissedPreemption)) {
+          if (replay.steps().stream().noneMatch(SuspensionSearch::isMissedPreemption)) {
             oracle.matchTrace(schedule, replay).ifPresent(hits::add);
           }
           return Optional.empty();
