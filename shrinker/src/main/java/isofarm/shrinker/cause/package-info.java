@@ -43,7 +43,8 @@
  *
  * <p>Corrupted data shows in many ways. If a new reader would have seen it earlier in the schedule,
  * that first incorrect read is the symptom, unless it has no condition or the finding needs a scan.
- * A crash, a hang or an error reply is its own symptom.
+ * An earlier version of the key is a condition only for a finding that reads a value. A crash, a
+ * hang or an error reply is its own symptom.
  *
  * <h2>Trigger conditions</h2>
  *
