@@ -8,7 +8,6 @@ import isofarm.history.step.Action.Kill;
 import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -82,41 +81,20 @@ final class FaultForms {
     return Optional.empty();
   }
 
-  /**
-   * Returns the schedules whose last kill falls into the sleep before its restart: first at its
-   * end, and then after each deletion and renaming. There are none without such a sleep.
-   */
+  /** Returns the schedules whose last kill falls after each deletion and renaming of its sleep. */
   static List<Schedule> listKillPositions(Schedule schedule) {
-    int index = findLastFault(schedule);
-    if (index < 0 || !(schedule.getStep(index).action() instanceof Kill kill)) {
-      return List.of();
-    }
-    int sleepIndex = findRestart(schedule, index) - 1;
-    sleepIndex -= sleepIndex == index ? 1 : 0;
-    if (sleepIndex < 0 || !(schedule.getStep(sleepIndex).action() instanceof Action.Sleep sleep)) {
-      return List.of();
-    }
-    List<Schedule> schedules = new ArrayList<>();
-    Step longer = Overlaps.createSleep(sleep.millis() + SETTLE_MILLIS);
-    schedules.add(
-        replaceSleep(
-            schedule,
-            index,
-            sleepIndex,
-            longer,
-            createStep(0, kill.withOutputCount(Kill.Output.ANY, 0))));
-    for (Kill.Output output : OUTPUTS) {
-      for (int count = 1; count <= MAX_OUTPUT_COUNT; count++) {
-        schedules.add(
-            replaceSleep(
-                schedule,
-                index,
-                sleepIndex,
-                createStep(0, kill.withOutputCount(output, count)),
-                longer));
-      }
-    }
-    return schedules;
+    return OUTPUTS.stream()
+        .flatMap(
+            output ->
+                IntStream.rangeClosed(1, MAX_OUTPUT_COUNT)
+                    .mapToObj(count -> moveKill(schedule, output, count)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** Returns the schedule whose last kill follows the work of its sleep. */
+  static Optional<Schedule> settleBeforeKill(Schedule schedule) {
+    return moveKill(schedule, Kill.Output.ANY, 0);
   }
 
   /** Names the last kill of one of {@link #listKillPositions}. */
@@ -130,13 +108,25 @@ final class FaultForms {
             kill.afterOutputCount());
   }
 
-  private static Schedule replaceSleep(
-      Schedule schedule, int killIndex, int sleepIndex, Step first, Step second) {
-    return new ScheduleEditor(schedule)
-        .removeStep(killIndex)
-        .removeStep(sleepIndex)
-        .insertAfter(sleepIndex, first)
-        .insertAfter(sleepIndex, second)
-        .buildSchedule();
+  /** Returns nothing unless the last step before the restart, apart from the kill, is a sleep. */
+  private static Optional<Schedule> moveKill(Schedule schedule, Kill.Output output, int count) {
+    int index = findLastFault(schedule);
+    if (index < 0 || !(schedule.getStep(index).action() instanceof Kill kill)) {
+      return Optional.empty();
+    }
+    int sleepIndex = findRestart(schedule, index) - 1;
+    sleepIndex -= sleepIndex == index ? 1 : 0;
+    if (sleepIndex < 0 || !(schedule.getStep(sleepIndex).action() instanceof Action.Sleep sleep)) {
+      return Optional.empty();
+    }
+    Step moved = createStep(0, kill.withOutputCount(output, count));
+    Step longer = Overlaps.createSleep(sleep.millis() + SETTLE_MILLIS);
+    return Optional.of(
+        new ScheduleEditor(schedule)
+            .removeStep(index)
+            .removeStep(sleepIndex)
+            .insertAfter(sleepIndex, count > 0 ? moved : longer)
+            .insertAfter(sleepIndex, count > 0 ? longer : moved)
+            .buildSchedule());
   }
 }

@@ -29,23 +29,56 @@ final class Overlaps {
   /** The end of a sleep, in which a timer can fire during the next statement. */
   private static final int TIMER_MILLIS = 20;
 
-  private static final int MAX_STATEMENT_COUNT = 3;
+  private static final int MAX_STATEMENT_COUNT = 4;
 
   private Overlaps() {}
 
-  /** Returns the indexes of the overlapped statements, those of the proof and the latest first. */
+  /**
+   * Returns the indexes of the overlapped statements: first those that were blocked, and among them
+   * those of the proof.
+   */
   static List<Integer> listStatements(Schedule schedule, List<Integer> citedIds) {
     return IntStream.range(0, schedule.countSteps())
-        .filter(index -> schedule.getStep(index).isRequest() && schedule.getStep(index).isBlocked())
+        .filter(index -> schedule.getStep(index).isRequest())
+        .filter(
+            index -> schedule.getStep(index).isBlocked() || findRaceStart(schedule, index) < index)
         .boxed()
         .sorted(
-            Comparator.comparing(
-                    (Integer index) ->
-                        !citedIds.contains(schedule.getId(findBegin(schedule, index))))
+            Comparator.comparing((Integer index) -> !schedule.getStep(index).isBlocked())
+                .thenComparing(
+                    index -> !citedIds.contains(schedule.getId(findBegin(schedule, index))))
                 .thenComparing(index -> !schedule.getStep(index).hasVerb(Verb.COMMIT))
                 .thenComparing(Comparator.reverseOrder()))
         .limit(MAX_STATEMENT_COUNT)
         .toList();
+  }
+
+  /**
+   * Returns the first step that can have run after the statement at {@code index}, or that index.
+   * Raced steps reach the target in any order.
+   */
+  private static int findRaceStart(Schedule schedule, int index) {
+    int session = schedule.getStep(index).session();
+    int startIndex = index;
+    for (int each = index - 1; each >= 0 && schedule.getStep(each).session() != session; each--) {
+      Step step = schedule.getStep(each);
+      startIndex = step.raced() && each + step.delay() >= index ? each : startIndex;
+    }
+    return startIndex;
+  }
+
+  /** Returns whether a thread or a disk call is suspended during the step at {@code index}. */
+  static boolean isOpenAt(Schedule schedule, int index) {
+    int openCount = 0;
+    for (Step step : schedule.getSteps().subList(0, index)) {
+      Action action = step.action();
+      if (action instanceof Preempt || action instanceof Action.DiskHold) {
+        openCount++;
+      } else if (action instanceof Action.ResumeThread || action instanceof Action.ReleaseDisk) {
+        openCount--;
+      }
+    }
+    return openCount > 0;
   }
 
   /** Returns the index of the BEGIN of the statement at {@code index}, or else 0. */
@@ -92,8 +125,12 @@ final class Overlaps {
     int endIndex = findEnd(schedule, index);
     ScheduleEditor editor = createSerialEditor(schedule);
     editor.insertAfter(index, createStep(0, UNKNOWN_POINT));
+    int startIndex = findRaceStart(schedule, index);
+    if (startIndex < index) {
+      editor.moveStep(index, startIndex - 1);
+    }
     int sleepIndex = findLastSleep(schedule, endIndex);
-    if (0 <= sleepIndex && sleepIndex < index) {
+    if (0 <= sleepIndex && sleepIndex < startIndex) {
       int millis = ((Action.Sleep) schedule.getStep(sleepIndex).action()).millis();
       editor
           .removeStep(sleepIndex)

@@ -11,6 +11,8 @@ import isofarm.shrinker.schedule.Schedule;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the {@link Trigger} of a case, with the weakest fault that {@code target} allows. */
 record TriggerSearch(CaseReplayer replayer, TargetSpec target) {
@@ -33,7 +35,7 @@ record TriggerSearch(CaseReplayer replayer, TargetSpec target) {
     if (rejection.isPresent()) {
       return new Trigger.Damage(rejection.get());
     }
-    Optional<String> positions = findKillPositions(Overlaps.removeOverlaps(weakest));
+    Optional<String> positions = findKillPositions(schedule, weakest);
     if (positions.isPresent()) {
       return new Trigger.Damage(positions.get());
     } else if (serial.fails()) {
@@ -52,17 +54,35 @@ record TriggerSearch(CaseReplayer replayer, TargetSpec target) {
         : new Trigger.Race(windows, search.needsBackgroundWork(windows.get(0)));
   }
 
-  /** Returns the calls after which a kill gives the failure, unless a later kill gives it too. */
-  private Optional<String> findKillPositions(Schedule schedule) throws InterruptedException {
-    List<Run> runs = replayer.runSchedules(FaultForms.listKillPositions(schedule));
-    List<String> kills =
+  /**
+   * Returns the calls after which a kill gives the failure. If the case also fails once that work
+   * has finished, those calls belong to another bug.
+   */
+  private Optional<String> findKillPositions(Schedule schedule, Schedule weakest)
+      throws InterruptedException {
+    Schedule serial = Overlaps.removeOverlaps(weakest);
+    List<Schedule> positions = FaultForms.listKillPositions(serial);
+    if (positions.isEmpty()) {
+      return Optional.empty();
+    }
+    // A suspension that lasts until the kill keeps the work from finishing.
+    Schedule own =
+        Overlaps.isOpenAt(schedule, FaultForms.findLastFault(schedule))
+            ? Overlaps.removeOverlaps(schedule)
+            : schedule;
+    List<Schedule> controls =
+        Stream.of(serial, own).flatMap(each -> FaultForms.settleBeforeKill(each).stream()).toList();
+    List<Run> runs =
+        replayer.runSchedules(Stream.concat(controls.stream(), positions.stream()).toList());
+    String kills =
         runs.stream()
+            .skip(controls.size())
             .filter(Run::fails)
             .map(run -> FaultForms.describeKill(run.schedule()))
-            .toList();
-    return kills.isEmpty() || runs.get(0).fails()
+            .collect(Collectors.joining(" or "));
+    return kills.isEmpty() || runs.stream().limit(controls.size()).anyMatch(Run::fails)
         ? Optional.empty()
-        : Optional.of(String.join(" or ", kills));
+        : Optional.of(kills);
   }
 
   /** Every missing sync of a commit lets a power loss drop a write of the log. */

@@ -164,6 +164,29 @@ class CaseExchangeTest {
   }
 
   @Test
+  void lossByAnyPowerLossIsNotTheBugOfAKillAfterADeletion() throws Exception {
+    Kill afterDeletion = new Kill(1).withOutputCount(Kill.Output.DELETION, 1);
+    assertOutcome(
+        hasAction(afterDeletion::equals).or(hasAction(new Kill(1, true)::equals)),
+        createKillCase(WRITER, afterDeletion),
+        createKillCase(WRITER, new Kill(1, true)),
+        DIFFERENT);
+  }
+
+  @Test
+  void laterOfTwoRacedStatementsCanBeTheSuspendedOne() throws Exception {
+    Predicate<Step> isFirstCommit = step -> step.session() == 2 && step.hasVerb(Verb.COMMIT);
+    Predicate<List<Step>> bug =
+        createRace(4, 9, isFirstCommit).or(steps -> steps.stream().anyMatch(Step::raced));
+    List<Step> commits =
+        List.of(
+            new Step(2, Request.COMMIT, Reply.OK, 1, true, null),
+            new Step(1, Request.COMMIT, Reply.OK, 0));
+    Case raced = createCase(join(parseScript("1 PUT x 1; 2 PUT x 2"), commits));
+    assertOutcome(bug, raced, createRaceCase(5, WRITER), SAME_BUG);
+  }
+
+  @Test
   void failuresOfAnyKillAreNotMerged() throws Exception {
     assertOutcome(
         hasAction(Kill.class::isInstance),
