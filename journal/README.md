@@ -54,6 +54,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [format-migration](format-migration.md): Migrating format 1
 - [gate-figure](gate-figure.md): How often an added bug fails the gate
 - [gate-rules](gate-rules.md): The rules of the nightly gate
+- [group-merging](group-merging.md): Merging groups by experiment
 - [hunt](hunt.md): Campaigns on current releases
 - [implicit-bundle](implicit-bundle.md): Storing a build that has no `bundle`
 - [introduced-groups](introduced-groups.md): Introduced groups, masked cases and further cases

@@ -153,7 +153,7 @@ class GroupMergeTest {
   @Test
   void titleOfAMergedGroupOmitsALocationThatAnotherCaseDoesNotNeed() {
     builds.startBuild("A");
-    builds.publishCase("A", "crash+fault:power-loss+preemption:read");
+    builds.publishCase("A", "crash+fault:kill+preemption:read");
     builds.publishCase("A", "crash+fault:power-loss");
     builds.runMatches();
 
