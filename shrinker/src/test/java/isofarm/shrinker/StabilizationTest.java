@@ -68,7 +68,9 @@ class StabilizationTest {
       Shrunk reliable = selectReliableSchedule(result, probability);
 
       ShrinkerTest.assertMinimalFailure(build, reliable);
-      assertThat(reliable.replays()).isIn(new ReplayCounts(20, 20), new ReplayCounts(46, 46));
+      // The first, second or third label series of a publication passes without a miss.
+      assertThat(reliable.replays())
+          .isIn(new ReplayCounts(20, 20), new ReplayCounts(46, 46), new ReplayCounts(50, 50));
     }
   }
 

@@ -61,7 +61,14 @@ final class Slot implements AutoCloseable {
     state = context.state();
     clock = context.environment().clock();
     builds = new SlotBuilds(context.builds(), startConcurrency, cores);
-    runner = new TaskRunner(context.link(), context.outbox(), builds, state.getIdentity(), clock);
+    runner =
+        new TaskRunner(
+            context.link(),
+            context.outbox(),
+            builds,
+            state.getIdentity(),
+            clock,
+            state::computeCoresPerSlot);
     offlineFuzzer = new OfflineFuzzer(context, builds, runner);
     lastWorkNanos = clock.getNanos();
   }

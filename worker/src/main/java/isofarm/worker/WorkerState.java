@@ -43,6 +43,7 @@ final class WorkerState {
   private final AtomicLong requestCount = new AtomicLong();
   private volatile HeartbeatReply instructions =
       new HeartbeatReply(List.of(), List.of(), List.of(), Integer.MAX_VALUE, Duration.ZERO, "");
+  private final int initialSlotCount;
   private volatile int slotCount;
   private volatile long diskBytes;
   private volatile boolean isStopping;
@@ -52,6 +53,7 @@ final class WorkerState {
     this.id = id;
     this.host = host;
     this.slotCount = slotCount;
+    initialSlotCount = slotCount;
   }
 
   WorkerIdentity getIdentity() {
@@ -64,6 +66,11 @@ final class WorkerState {
 
   int getSlotCount() {
     return slotCount;
+  }
+
+  /** Returns the share of the slots that have a core of their own. */
+  double computeCoresPerSlot() {
+    return Math.min(1, (double) initialSlotCount / slotCount);
   }
 
   void setSlotCount(int count) {

@@ -108,11 +108,9 @@ class CompareTaskTest {
     return new Task.Replay(0, "c1", 1, 1, Json.MAPPER.writeValueAsBytes(request));
   }
 
-  private static int readDivergentStep(TaskResult result) throws IOException {
-    return Json.MAPPER
-        .readTree(((TaskResult.ReplayOutput) result).content())
-        .findValue("first_divergent_step")
-        .asInt();
+  private static int readDivergentStep(TaskResult result) {
+    return ReplayCodec.decodeReplay(((TaskResult.ReplayOutput) result).content())
+        .firstDivergentStep();
   }
 
   private static Task createTask(String caseId, String definitionId, String expectedBuild) {

@@ -21,12 +21,13 @@ final class IdleSlots {
       new TreeSet<>(Comparator.comparingLong(Waiter::endNanos).thenComparingLong(Waiter::id));
 
   /**
-   * In the order in which slots get jobs: helpers, the latest first, and then the others. Surplus
-   * helpers thus reach their timeout, and fuzz again (journal/time-account.md).
+   * In the order in which slots get jobs. The lowest indexes come first, which gives all workers an
+   * even load. Surplus helpers thus reach their timeout, and fuzz again (journal/time-account.md).
    */
   private final NavigableSet<Waiter> candidates =
       new TreeSet<>(
-          Comparator.comparingLong(waiter -> waiter.request.isHelper() ? ~waiter.id : waiter.id));
+          Comparator.<Waiter>comparingInt(waiter -> waiter.request.slot().index())
+              .thenComparingLong(waiter -> waiter.request.isHelper() ? ~waiter.id : waiter.id));
 
   private long nextWaiterId;
 

@@ -40,6 +40,9 @@ public final class SchedulingPolicy {
   /** The age from which a first case lets that of another cause start beside it while fuzzing. */
   private static final long SLOW_FIRST_CASE_MILLIS = 15_000;
 
+  /** A younger job has no speculative replays while fuzzing. Most jobs end before this age. */
+  private static final long SLOW_JOB_MILLIS = 8_000;
+
   private static final long MIN_HEARTBEAT_MILLIS = 500;
 
   /**
@@ -153,7 +156,7 @@ public final class SchedulingPolicy {
 
   /**
    * Returns how many speculative replays the lease {@code taskId} may have. The jobs for which a
-   * drain waits share the slots that no other job holds.
+   * drain waits share the slots that no other job holds. Before the drain, only slow jobs have any.
    *
    * @param otherReplayCount the waiting and running replay jobs of the campaign's other leases
    */
@@ -163,8 +166,15 @@ public final class SchedulingPolicy {
       return 0;
     }
     CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
-    if (isFuzzing(campaign)) {
+    if (isFuzzing(campaign) && !mayDelayDrain(campaign, lease)) {
       return 0;
+    } else if (isFuzzing(campaign)) {
+      long slowCount =
+          state.getLeaseIndex().getLeases(campaign).stream()
+              .filter(each -> mayDelayDrain(campaign, each))
+              .count();
+      // The other half of the class's slots stays with its jobs and their needed replays.
+      return (int) (countHelpers(taskId) / (2 * slowCount));
     }
     int idleCount = countHelpers(taskId) + 1;
     int ownerCount = 0;
@@ -178,6 +188,14 @@ public final class SchedulingPolicy {
     }
     int share = (idleCount + ownerCount - 1) / Math.max(1, ownerCount);
     return Math.max(0, Math.min(share, idleCount - otherReplayCount));
+  }
+
+  /** A slow job is expected to take up to twice its age again. */
+  private boolean mayDelayDrain(CampaignRecord campaign, Lease lease) {
+    long ageMillis = state.getNow() - lease.startMillis;
+    return lease.getTask() instanceof Task.FindingTask
+        && ageMillis >= SLOW_JOB_MILLIS
+        && state.getNow() + 2 * ageMillis >= campaign.fuzzEndMillis;
   }
 
   /**

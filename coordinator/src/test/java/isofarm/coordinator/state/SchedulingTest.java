@@ -399,7 +399,13 @@ class SchedulingTest {
     Task owner = leasePublishTask();
     assertThat(addReplays(owner).idleCount()).isZero();
 
-    farm.advanceSeconds(601, "a", "b");
+    farm.advanceSeconds(100, "a", "b");
+    assertThat(addReplays(owner).idleCount()).isZero();
+    farm.advanceSeconds(101, "a", "b");
+    ReplayBatchReply slow = addReplays(owner);
+    assertThat(slow.idleCount()).isEqualTo(slow.helperCount() / 2).isPositive();
+
+    farm.advanceSeconds(400, "a", "b");
     int slotCount = addReplays(owner).helperCount() + 1;
     assertThat(addReplays(owner, 1).idleCount()).isEqualTo(slotCount - 1).isPositive();
     assertThat(farm.leaseTask("b")).isInstanceOf(Task.Replay.class);

@@ -115,8 +115,24 @@ final class CandidateSearch {
             Stabilizer.listVariants(recording, context.target(), context.countSleepDurations()),
             Precision.REDUCTION)) {
       Reducer.FINDINGS.runPasses(reduction);
+      return removeCitedUnits(reduction.getCurrent());
     }
     return reduction.getCurrent();
+  }
+
+  /**
+   * A reduction keeps the units that the proof cites, and the check of a rare schedule can have
+   * missed a needless one.
+   */
+  private Recording removeCitedUnits(Recording reliable) throws InterruptedException {
+    Iterator<Trial> removals = new RemovalCheck(context, reliable, 1).createScreeningTrials();
+    for (Optional<Recording> hit = findHit(removals); hit.isPresent(); hit = findHit(removals)) {
+      if (hit.get().failure().signature().equals(reliable.failure().signature())
+          && isReliable(hit.get())) {
+        return removeCitedUnits(hit.get());
+      }
+    }
+    return reliable;
   }
 
   /** Returns nothing if {@code start} does not reproduce in this search's mode. */

@@ -42,10 +42,13 @@ public final class RaceNaming {
     }
     reduceAfter(reduction, SuspensionTransfer.transferSuspension(reduction));
     for (int position = 0; position < listSuspensions(reduction).size(); position++) {
-      moveToClient(reduction, position);
+      int moved = position;
+      reduction.runPass(own -> moveToClient(own, moved));
     }
     findEnclosingCalls(reduction);
-    if (removeBackgroundWork(reduction)) {
+    Recording named = reduction.getCurrent();
+    reduction.runPass(RaceNaming::removeBackgroundWork);
+    if (!reduction.getCurrent().equals(named)) {
       reduceAfter(reduction, true);
       findEnclosingCalls(reduction);
     }
@@ -61,7 +64,8 @@ public final class RaceNaming {
 
   private static void findEnclosingCalls(Reduction reduction) throws InterruptedException {
     for (int position = 0; position < listSuspensions(reduction).size(); position++) {
-      findEnclosingCall(reduction, position);
+      int moved = position;
+      reduction.runPass(own -> findEnclosingCall(own, moved));
     }
   }
 

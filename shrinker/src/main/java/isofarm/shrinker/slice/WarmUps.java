@@ -75,7 +75,8 @@ final class WarmUps {
                   createStimulus(count, MIN_SLEEP_MILLIS + SLEEP_MILLIS_PER_FILLER * count), 0));
     }
     slices.addAll(probed.subList(2, probed.size()));
-    return slices;
+    // A dry run gets each slice too, and a second call would number its writes differently.
+    return slices.stream().map(Supplier::get).<Supplier<Schedule>>map(each -> () -> each).toList();
   }
 
   /**

@@ -7,9 +7,15 @@ import isofarm.history.format.StepCodec;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Step;
 import isofarm.worker.build.SlotBuilds.StoredBuild;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The content of a replay job and of its result. */
@@ -45,16 +51,27 @@ public final class ReplayCodec {
   }
 
   public static Request decodeRequest(byte[] content) {
-    return readJson(content, Request.class);
+    return readJson(new ByteArrayInputStream(content), Request.class);
   }
 
+  /** Compresses the result, which passes through the leader, and can have megabytes. */
   public static byte[] encodeReplay(Replay replay) {
-    return writeJson(
-        new Result(StepCodec.encodeSteps(replay.steps()), replay.withSteps(List.of())));
+    Result result = new Result(StepCodec.encodeSteps(replay.steps()), replay.withSteps(List.of()));
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+    try {
+      Json.MAPPER.writeValue(new DeflaterOutputStream(bytes, deflater), result);
+      return bytes.toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      deflater.end();
+    }
   }
 
-  static Replay decodeReplay(byte[] content) {
-    Result result = readJson(content, Result.class);
+  public static Replay decodeReplay(byte[] content) {
+    Result result =
+        readJson(new InflaterInputStream(new ByteArrayInputStream(content)), Result.class);
     return result.replay().withSteps(StepCodec.decodeSteps(result.steps()));
   }
 
@@ -66,7 +83,7 @@ public final class ReplayCodec {
     }
   }
 
-  private static <T> T readJson(byte[] content, Class<T> type) {
+  private static <T> T readJson(InputStream content, Class<T> type) {
     try {
       return Json.MAPPER.readValue(content, type);
     } catch (IOException e) {

@@ -43,7 +43,8 @@ final class ReplayQueue {
   /** The second replay spares a helper the round trip through the owner. */
   private static final int POSTED_PER_HELPER = 2;
 
-  private static final int MAX_HELPER_COUNT = 127;
+  private static final int MAX_HELPER_COUNT = 63;
+  private static final int MAX_IDLE_COUNT = 127;
   private static final long OVERDUE_POLL_MILLIS = 10;
 
   /** The age at which the counts of slots are requested again while the local slot replays. */
@@ -210,8 +211,8 @@ final class ReplayQueue {
 
   /** Records an exchange. The replays of {@code lostIds} will run locally. */
   synchronized void applyReply(List<Long> lostIds, int newHelperCount, int newIdleCount) {
-    idleCount = newIdleCount;
-    helperCount = Math.min(MAX_HELPER_COUNT, newHelperCount);
+    idleCount = Math.min(MAX_IDLE_COUNT, newIdleCount);
+    helperCount = Math.min(Math.max(MAX_HELPER_COUNT, idleCount), newHelperCount);
     lostIds.forEach(postNanosById::remove);
     localOnlyIds.addAll(lostIds);
     notifyAll();

@@ -18,6 +18,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,7 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
 
   private final LocalSlot local;
   private final TimeSource clock;
+  private final DoubleSupplier coresPerSlot;
   private final Runnable onReplayed;
   private final ReplayQueue queue;
   private final List<Thread> threads = new ArrayList<>();
@@ -62,8 +64,15 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
     void runIteration() throws InterruptedException;
   }
 
-  /** Creates a replayer that uses only {@code local} until {@link #startExchange} is called. */
-  public SpreadReplayer(LocalSlot local, TimeSource clock, Runnable onReplayed) {
+  /**
+   * Creates a replayer that uses only {@code local} until {@link #startExchange} is called.
+   *
+   * @param coresPerSlot of this worker, which stands for the others. A speculative replay on a slot
+   *     without a core would delay a needed one
+   */
+  public SpreadReplayer(
+      LocalSlot local, TimeSource clock, DoubleSupplier coresPerSlot, Runnable onReplayed) {
+    this.coresPerSlot = coresPerSlot;
     this.local = local;
     this.clock = clock;
     this.onReplayed = onReplayed;
@@ -219,7 +228,10 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
     ReplayBatchReply reply =
         link.tryCall(api -> api.exchangeReplays(batch))
             .orElseGet(() -> new ReplayBatchReply(List.of(), batch.awaitedIds(), 0, 0));
-    queue.applyReply(reply.lostIds(), reply.helperCount(), reply.idleCount());
+    queue.applyReply(
+        reply.lostIds(),
+        reply.helperCount(),
+        (int) (coresPerSlot.getAsDouble() * reply.idleCount()));
     for (ReplayBatch.Entry result : reply.results()) {
       Replay replay = ReplayCodec.decodeReplay(result.content());
       queue.takePostedEntry(result.id()).ifPresent(entry -> completeEntry(entry, replay));

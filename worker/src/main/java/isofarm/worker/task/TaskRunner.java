@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,8 @@ public record TaskRunner(
     Outbox outbox,
     SlotBuilds builds,
     WorkerIdentity worker,
-    TimeSource clock) {
+    TimeSource clock,
+    DoubleSupplier coresPerSlot) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TaskRunner.class);
   private static final Duration MAX_GRACE_PERIOD = Duration.ofSeconds(30);
 
@@ -46,6 +48,16 @@ public record TaskRunner(
 
   /** A deadline leaves the drain a tenth of the campaign's time. */
   private static final int FUZZING_TO_DRAIN_RATIO = 9;
+
+  /** Creates the runner of a worker that has a core for each slot. */
+  public TaskRunner(
+      CoordinatorLink link,
+      Outbox outbox,
+      SlotBuilds builds,
+      WorkerIdentity worker,
+      TimeSource clock) {
+    this(link, outbox, builds, worker, clock, () -> 1);
+  }
 
   public TaskResult runTask(Task task, HeldTask held) throws IOException, InterruptedException {
     if (task instanceof Task.Fuzz fuzz) {
@@ -69,7 +81,7 @@ public record TaskRunner(
             ? builds.openWaivedBuilds(instances, clock)
             : Map.of();
     try (SpreadReplayer replayer =
-        new SpreadReplayer(instances::replaySchedule, clock, held::recordProgress)) {
+        new SpreadReplayer(instances::replaySchedule, clock, coresPerSlot, held::recordProgress)) {
       replayer.startExchange(link, worker.id(), task.taskId(), builds::getSelection, null);
       FindingTasks findings =
           new FindingTasks(
@@ -98,7 +110,10 @@ public record TaskRunner(
       throws IOException, InterruptedException {
     SpreadReplayer replayer =
         new SpreadReplayer(
-            builds.getStoredInstances(definitionId)::replaySchedule, clock, held::recordProgress);
+            builds.getStoredInstances(definitionId)::replaySchedule,
+            clock,
+            coresPerSlot,
+            held::recordProgress);
     replayer.startExchange(
         link,
         worker.id(),

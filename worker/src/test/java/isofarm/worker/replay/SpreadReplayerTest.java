@@ -37,6 +37,7 @@ class SpreadReplayerTest {
             return createReplay("local");
           },
           TimeSource.SYSTEM,
+          () -> 0.25,
           progress::incrementAndGet);
 
   @AfterEach
@@ -57,12 +58,13 @@ class SpreadReplayerTest {
                                     id, ReplayCodec.encodeReplay(createReplay("helper"))))
                         .toList(),
                     List.of(),
-                    1,
-                    0));
+                    8,
+                    8));
 
     assertThat(replays.subList(1, REPLAY_COUNT))
         .extracting(replay -> replay.join().targetLog())
         .containsOnly("helper");
+    assertThat(replayer.countIdleSlots()).isEqualTo(2);
     replayer.close();
     assertThat(replays.get(0)).isCancelled();
     assertThat(progress).hasValue(REPLAY_COUNT - 1);
@@ -94,7 +96,7 @@ class SpreadReplayerTest {
           }
           return createReplay("local");
         };
-    try (SpreadReplayer own = new SpreadReplayer(slot, TimeSource.SYSTEM, () -> {})) {
+    try (SpreadReplayer own = new SpreadReplayer(slot, TimeSource.SYSTEM, () -> 1, () -> {})) {
       CompletableFuture<Replay> endless = own.replaySchedule(List.of(), ReplayMode.FRESH);
       startLatch.await();
 
