@@ -571,7 +571,8 @@ public final class Shrinker {
     if (gain.schedule().hasAction(Action.Quiesce.class::isInstance)) {
       return;
     }
-    if (context.effort() == 0 && gain.schedule().hasFault()) {
+    if (gain.schedule().hasFault()
+        && (context.effort() == 0 || Neighborhood.hasMembers(gain.schedule()))) {
       progress.offerFirstAttemptCheckpoint(context, gain);
     } else if (context.effort() > 0 && mode == ReplayMode.FRESH) {
       progress.offerCheckpoint(context, gain);

@@ -80,7 +80,7 @@ public final class ProgressTracker {
   }
 
   /**
-   * Like {@link #offerCheckpoint}, for a reduction at effort 0. After a miss too, the next fresh
+   * Like {@link #offerCheckpoint}, for a reduction with faults. After a miss too, the next fresh
    * replay is spent only on a clearly shorter {@code gain}.
    */
   public void offerFirstAttemptCheckpoint(SearchContext context, Recording gain)

@@ -8,7 +8,6 @@ import isofarm.history.step.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -68,8 +67,8 @@ final class ReplayQueue {
   private final Set<Long> localOnlyIds = new HashSet<>();
 
   /** The results that nobody awaits yet. The local slot stays free for the others. */
-  private final Set<CompletableFuture<Replay>> speculativeResults =
-      Collections.newSetFromMap(new IdentityHashMap<>());
+  private final IdentityHashMap<CompletableFuture<Replay>, Boolean> speculativeResults =
+      new IdentityHashMap<>();
 
   private final List<Long> cancelledIds = new ArrayList<>();
   private final Map<ReplayMode, Deque<Duration>> localDurations = new EnumMap<>(ReplayMode.class);
@@ -105,7 +104,7 @@ final class ReplayQueue {
   synchronized CompletableFuture<Replay> addSpeculativeReplay(
       List<Step> schedule, ReplayMode mode) {
     CompletableFuture<Replay> result = addReplay(schedule, mode);
-    speculativeResults.add(result);
+    speculativeResults.put(result, true);
     var unused = result.whenComplete((replay, failure) -> requireReplay(result));
     return result;
   }
@@ -116,7 +115,7 @@ final class ReplayQueue {
   }
 
   private boolean isRequired(Entry entry) {
-    return !speculativeResults.contains(entry.result());
+    return !speculativeResults.containsKey(entry.result());
   }
 
   /** Returns how many replays like the latest one can run at once. */

@@ -58,6 +58,11 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   /** Runs one replay on the calling thread. */
   public interface LocalSlot {
     Replay replaySchedule(List<Step> schedule, ReplayMode mode) throws InterruptedException;
+
+    /** Returns whether an interrupt would now waste a slow start. Any thread may call it. */
+    default boolean isWarmingUp() {
+      return false;
+    }
   }
 
   private interface LoopBody {
@@ -179,28 +184,33 @@ public final class SpreadReplayer implements Replayer, AutoCloseable {
   }
 
   /** Interrupts the calling thread if {@code entry} is cancelled, unless it completes in time. */
-  private static void interruptAfterCancellation(
+  private void interruptAfterCancellation(
       ReplayQueue.Entry entry, CompletableFuture<Void> completion) {
     Thread thread = Thread.currentThread();
-    Runnable interrupt =
-        () -> {
-          synchronized (completion) {
-            if (!completion.isDone()) {
-              thread.interrupt();
-            }
-          }
-        };
     var unused =
         entry
             .result()
             .whenComplete(
                 (replay, failure) -> {
                   if (failure instanceof CancellationException) {
-                    CompletableFuture.delayedExecutor(
-                            CANCELLATION_DELAY.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
-                        .execute(interrupt);
+                    scheduleInterrupt(thread, completion);
                   }
                 });
+  }
+
+  private void scheduleInterrupt(Thread thread, CompletableFuture<Void> completion) {
+    CompletableFuture.delayedExecutor(
+            CANCELLATION_DELAY.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(
+            () -> {
+              synchronized (completion) {
+                if (!completion.isDone() && local.isWarmingUp()) {
+                  scheduleInterrupt(thread, completion);
+                } else if (!completion.isDone()) {
+                  thread.interrupt();
+                }
+              }
+            });
   }
 
   private static ReplayBatch createBatch(

@@ -9,6 +9,9 @@ import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.base.TimeSource;
 import isofarm.config.Campaign;
+import isofarm.execution.replay.Replay;
+import isofarm.history.run.ReplayMode;
+import isofarm.history.step.Step;
 import isofarm.search.RunResult;
 import isofarm.worker.build.SlotBuilds;
 import isofarm.worker.build.SlotInstances;
@@ -80,8 +83,7 @@ public record TaskRunner(
         task instanceof Task.Reduce || task instanceof Task.Publish
             ? builds.openWaivedBuilds(instances, clock)
             : Map.of();
-    try (SpreadReplayer replayer =
-        new SpreadReplayer(instances::replaySchedule, clock, coresPerSlot, held::recordProgress)) {
+    try (SpreadReplayer replayer = createReplayer(instances, held)) {
       replayer.startExchange(link, worker.id(), task.taskId(), builds::getSelection, null);
       FindingTasks findings =
           new FindingTasks(
@@ -106,14 +108,26 @@ public record TaskRunner(
     }
   }
 
+  private SpreadReplayer createReplayer(SlotInstances instances, HeldTask held) {
+    SpreadReplayer.LocalSlot slot =
+        new SpreadReplayer.LocalSlot() {
+          @Override
+          public Replay replaySchedule(List<Step> schedule, ReplayMode mode)
+              throws InterruptedException {
+            return instances.replaySchedule(schedule, mode);
+          }
+
+          @Override
+          public boolean isWarmingUp() {
+            return instances.isWarmingUp();
+          }
+        };
+    return new SpreadReplayer(slot, clock, coresPerSlot, held::recordProgress);
+  }
+
   SpreadReplayer openStoredBuild(String definitionId, HeldTask held)
       throws IOException, InterruptedException {
-    SpreadReplayer replayer =
-        new SpreadReplayer(
-            builds.getStoredInstances(definitionId)::replaySchedule,
-            clock,
-            coresPerSlot,
-            held::recordProgress);
+    SpreadReplayer replayer = createReplayer(builds.getStoredInstances(definitionId), held);
     replayer.startExchange(
         link,
         worker.id(),
