@@ -108,6 +108,7 @@ class BackgroundConversionTest {
     Shrinker shrinker = createShrinker(isSuspendedAt(3).or(steps -> steps.size() >= stepCount));
 
     assertThat(findReducedLocations(shrinker)).isEmpty();
+    assertThat(replayed).allMatch(schedule -> listLocations(schedule).isEmpty());
   }
 
   @Test

@@ -66,6 +66,17 @@ public final class RepeatCounts {
     return sizeBlock(context, block, CASE_GOAL);
   }
 
+  /** Returns whether two short replays of {@code block} show a rate that a reduction can afford. */
+  public static boolean failsOften(SearchContext context, Recording block)
+      throws InterruptedException {
+    Schedule schedule = setCount(block, FIRST_COUNT, 0).schedule();
+    Oracle oracle = new FailureMatcher(context.model(), block, Criterion.SIGNATURE);
+    return context.evaluator().collectFreshReplays(schedule, 2).stream()
+            .mapToInt(replay -> oracle.countMatches(schedule, replay))
+            .sum()
+        >= CANDIDATE_HIT_COUNT;
+  }
+
   /** Returns a new recording of {@code block} that fails in most replays, if it fails at all. */
   public static Optional<Recording> sizeForReduction(SearchContext context, Recording block)
       throws InterruptedException {

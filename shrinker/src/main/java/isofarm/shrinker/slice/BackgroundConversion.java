@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,12 @@ public final class BackgroundConversion {
 
   private static final Duration LATER_TIME_LIMIT = Duration.ofSeconds(40);
   private static final int MAX_REPLAY_COUNT = 6_000;
+
+  /** A waived hit can give a pass, so a slow machine must not end its search sooner than this. */
+  private static final int MIN_WAIVED_REPLAY_COUNT = 1_000;
+
+  /** The windows of a slice grow with its length, and so does each replay. */
+  private static final int MAX_STEP_COUNT = 400;
 
   /** The search with witnesses gets this part of each limit, since they can hide the failure. */
   private static final int WITNESS_LIMIT_DIVISOR = 3;
@@ -65,7 +72,7 @@ public final class BackgroundConversion {
     this.waivedBuilds = waivedBuilds;
   }
 
-  private static boolean isConvertible(SearchContext context, Recording finding)
+  static boolean isConvertible(SearchContext context, Recording finding)
       throws InterruptedException {
     return !finding.schedule().hasFault()
         && !Neighborhood.hasMembers(finding.schedule())
@@ -77,33 +84,41 @@ public final class BackgroundConversion {
       throws InterruptedException {
     if (!isConvertible(context, finding)) {
       return Optional.empty();
-    } else if (finding.isRepeated()) {
-      return findHit(context, finding);
     }
     Replayer replayer = context.evaluator().getReplayer();
     try (SerialControl control = new SerialControl(context.model(), finding, replayer)) {
       // With fewer slots, the control would take the time of the search.
-      if (replayer.countIdleSlots() >= MIN_IDLE_SLOT_COUNT) {
-        control.startReplay();
-      }
-      Optional<Recording> hit = findHit(context, finding);
-      return hit.isPresent() && control.failsWithoutRace() ? Optional.empty() : hit;
+      return replayer.countIdleSlots() < MIN_IDLE_SLOT_COUNT && control.awaitFailure()
+          ? Optional.empty()
+          : new Attempt(context, finding, control).findHit();
     }
   }
 
-  private Optional<Recording> findHit(SearchContext context, Recording finding)
-      throws InterruptedException {
-    ProofSlice proof = new ProofSlice(finding);
-    Oracle oracle = new ObservationMatcher(context.model(), finding, proof);
-    List<Recording> waivedHits = new ArrayList<>();
-    Schedule narrow = proof.createSlice(Reads.CITED);
-    Schedule witnessed = proof.createSlice(Reads.WITNESSES);
-    Optional<Recording> hit = Optional.empty();
-    if (witnessed.countSteps() > narrow.countSteps()) {
-      List<RaceWindow> windows = listWindows(context, proof, witnessed, 1);
-      hit = searchWindows(context, oracle, windows, WITNESS_LIMIT_DIVISOR, waivedHits);
+  /** The search for one finding. */
+  private final class Attempt {
+    private final SearchContext context;
+    private final Recording finding;
+    private final SerialControl control;
+    private final ProofSlice proof;
+    private @Nullable Recording waivedHit;
+
+    Attempt(SearchContext context, Recording finding, SerialControl control) {
+      this.context = context;
+      this.finding = finding;
+      this.control = control;
+      proof = new ProofSlice(finding);
     }
-    if (hit.isEmpty()) {
+
+    Optional<Recording> findHit() throws InterruptedException {
+      Schedule narrow = proof.createSlice(Reads.CITED);
+      Schedule witnessed = proof.createSlice(Reads.WITNESSES);
+      if (witnessed.countSteps() > narrow.countSteps()) {
+        Optional<Recording> hit =
+            searchWindows(listWindows(context, proof, witnessed, 1), WITNESS_LIMIT_DIVISOR);
+        if (hit.isPresent()) {
+          return hit;
+        }
+      }
       Schedule wide =
           finding.isRepeated()
               ? finding.schedule().removeSteps(step -> step.action() instanceof Action.Repeat)
@@ -115,47 +130,44 @@ public final class BackgroundConversion {
                   context, proof, proof.createSlice(Reads.UNCACHED)),
               STALE_READ_WEIGHT));
       windows.addAll(listWindows(context, proof, wide, WIDE_SLICE_FACTOR));
-      hit = searchWindows(context, oracle, windows, 1, waivedHits);
+      return searchWindows(windows, 1).or(() -> Optional.ofNullable(waivedHit));
     }
-    return hit.or(() -> waivedHits.stream().findFirst());
-  }
 
-  /** Returns the first hit that no waived build has, and adds the others to {@code waivedHits}. */
-  private Optional<Recording> searchWindows(
-      SearchContext context,
-      Oracle oracle,
-      List<RaceWindow> windows,
-      int limitDivisor,
-      List<Recording> waivedHits)
-      throws InterruptedException {
-    Duration timeLimit = context.effort() == 0 ? FIRST_TIME_LIMIT : LATER_TIME_LIMIT;
-    long endNanos = clock.getAsLong() + timeLimit.toNanos() / limitDivisor;
-    int replayLimit = MAX_REPLAY_COUNT / limitDivisor;
-    SuspensionSearch search =
-        new SuspensionSearch(
-            context,
-            oracle,
-            windows,
-            replayCount -> replayCount < replayLimit && clock.getAsLong() - endNanos < 0);
-    for (Optional<Recording> hit = search.findNextHit();
-        hit.isPresent();
-        hit = search.findNextHit()) {
-      if (context.passesOnBaseline(hit.get())) {
-        Oracle own = new FailureMatcher(context.model(), hit.get(), Criterion.OWN_PROOF);
-        if (waivedBuilds == null || waivedBuilds.isPassing(hit.get(), own, ReplayMode.FRESH)) {
-          return hit;
+    /** Returns the first hit that no waived build has. */
+    private Optional<Recording> searchWindows(List<RaceWindow> windows, int limitDivisor)
+        throws InterruptedException {
+      Duration timeLimit = context.effort() == 0 ? FIRST_TIME_LIMIT : LATER_TIME_LIMIT;
+      long endNanos = clock.getAsLong() + timeLimit.toNanos() / limitDivisor;
+      IntPredicate hasBudget =
+          replayCount ->
+              !control.hasFailed()
+                  && replayCount < MAX_REPLAY_COUNT / limitDivisor
+                  && (clock.getAsLong() - endNanos < 0
+                      || (waivedHit != null
+                          && replayCount < MIN_WAIVED_REPLAY_COUNT / limitDivisor));
+      SuspensionSearch search =
+          new SuspensionSearch(
+              context, new ObservationMatcher(context.model(), finding, proof), windows, hasBudget);
+      for (Optional<Recording> hit = search.findNextHit();
+          hit.isPresent() && !control.awaitFailure();
+          hit = search.findNextHit()) {
+        if (context.passesOnBaseline(hit.get())) {
+          Oracle own = new FailureMatcher(context.model(), hit.get(), Criterion.OWN_PROOF);
+          if (waivedBuilds == null || waivedBuilds.isPassing(hit.get(), own, ReplayMode.FRESH)) {
+            return hit;
+          }
+          waivedHit = waivedHit == null ? hit.get() : waivedHit;
         }
-        waivedHits.add(hit.get());
       }
+      return Optional.empty();
     }
-    return Optional.empty();
   }
 
   /** {@code factor} multiplies the weights. */
   private static List<RaceWindow> listWindows(
       SearchContext context, ProofSlice proof, Schedule slice, double factor) {
     List<RaceWindow> windows = new ArrayList<>();
-    if (!slice.isShort()) {
+    if (slice.countSteps() > MAX_STEP_COUNT) {
       return windows;
     }
     Schedule history = proof.getHistory();

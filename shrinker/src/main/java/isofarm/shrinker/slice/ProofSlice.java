@@ -41,6 +41,9 @@ final class ProofSlice {
   /** The committed writers of its key that are kept before each cited operation. */
   private static final int EARLIER_WRITER_COUNT = 2;
 
+  /** The operations before a target failure that count as cited. */
+  private static final int LAST_OPERATION_COUNT = 8;
+
   private final Schedule history;
   private final Transactions transactions;
 
@@ -86,7 +89,13 @@ final class ProofSlice {
     int lastIndex = history.countSteps() - 1;
     Transaction last = lastIndex < 0 ? null : transactions.findTransactionOfStep(lastIndex);
     List<Observation> observations = new ArrayList<>();
-    for (int index = 0; last != null && index < last.operations().size(); index++) {
+    if (last == null) {
+      return observations;
+    }
+    int operationCount = last.operations().size();
+    for (int index = Math.max(0, operationCount - LAST_OPERATION_COUNT);
+        index < operationCount;
+        index++) {
       Request request = last.operations().get(index).request();
       observations.add(new Observation(last.id(), index, request.verb(), request.first(), null));
     }

@@ -1,7 +1,5 @@
 package isofarm.shrinker.slice;
 
-import static java.util.Objects.requireNonNull;
-
 import isofarm.base.InconclusiveException;
 import isofarm.base.InvalidInputException;
 import isofarm.config.ConsistencyModel;
@@ -15,7 +13,8 @@ import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,46 +29,53 @@ final class SerialControl implements AutoCloseable {
   private static final int SLEEP_MILLIS = 500;
 
   private final FailureMatcher matcher;
-  private final Replayer replayer;
   private final Schedule schedule;
-  private @Nullable CompletableFuture<Replay> replay;
+  private final CompletableFuture<Replay> replay;
+  private @Nullable Boolean hasOwnProof;
 
+  /** Queues the replay, which takes as long as the run did. A block is replayed once. */
   SerialControl(ConsistencyModel model, Recording finding, Replayer replayer) {
-    this.replayer = replayer;
     matcher = new FailureMatcher(model, finding, Criterion.OWN_PROOF);
-    ScheduleEditor editor = RaceWindow.createEditor(finding.schedule());
-    int stepCount = finding.schedule().countSteps();
-    for (int index = STEPS_PER_SLEEP; index < stepCount; index += STEPS_PER_SLEEP) {
+    Schedule history =
+        finding.schedule().removeSteps(step -> step.action() instanceof Action.Repeat);
+    ScheduleEditor editor = RaceWindow.createEditor(history);
+    for (int index = STEPS_PER_SLEEP; index < history.countSteps(); index += STEPS_PER_SLEEP) {
       editor.insertAfter(index, ScheduleEditor.createStep(0, new Action.Sleep(SLEEP_MILLIS)));
     }
     schedule = editor.buildSchedule();
+    replay = replayer.replaySchedule(schedule.getSteps(), ReplayMode.FRESH);
   }
 
-  /** Queues the replay, which takes as long as the run did, unless it is queued. */
-  void startReplay() {
-    if (replay == null) {
-      replay = replayer.replaySchedule(schedule.getSteps(), ReplayMode.FRESH);
+  /** Returns whether the replay has ended, and has the finding's own proof. */
+  boolean hasFailed() {
+    if (hasOwnProof == null && replay.isDone()) {
+      hasOwnProof = matchReplay();
     }
+    return hasOwnProof != null && hasOwnProof;
   }
 
-  /** Waits for the replay, and returns whether it has the finding's own proof. */
-  boolean failsWithoutRace() throws InterruptedException {
-    startReplay();
+  /** Waits for the replay, and returns {@link #hasFailed}. */
+  boolean awaitFailure() throws InterruptedException {
+    CountDownLatch end = new CountDownLatch(1);
+    var unused = replay.whenComplete((result, exception) -> end.countDown());
+    end.await();
+    return hasFailed();
+  }
+
+  private boolean matchReplay() {
     try {
-      return matcher.matchReplay(schedule, requireNonNull(replay).get()).isPresent();
-    } catch (ExecutionException e) {
+      return matcher.matchReplay(schedule, replay.join()).isPresent();
+    } catch (CompletionException e) {
       if (e.getCause() instanceof InvalidInputException
           || e.getCause() instanceof InconclusiveException) {
-        return false; // The sandbox cannot serve the whole history, but has served a slice.
+        return false; // The sandbox cannot serve the whole history, but may serve a slice.
       }
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
   }
 
   @Override
   public void close() {
-    if (replay != null) {
-      replay.cancel(false);
-    }
+    replay.cancel(false);
   }
 }

@@ -358,7 +358,12 @@ public final class SliceSearch {
     }
     Optional<Recording> converted = convertRace(start);
     // Unlike a long history, a block has a statistical path, which later attempts take at once.
-    if (converted.isEmpty() && context.effort() <= 1 && finding.failure() instanceof Anomaly) {
+    if (converted.isEmpty()
+        && context.effort() <= 1
+        && finding.failure() instanceof Anomaly
+        && conversion != null
+        && BackgroundConversion.isConvertible(context, start)
+        && !RepeatCounts.failsOften(context, start)) {
       converted = convertBackgroundRace(start);
     }
     if (converted.isPresent()) {
@@ -439,7 +444,10 @@ public final class SliceSearch {
     Stage sameKey = new Stage(firstMode, Criterion.SAME_KEY, false, slices.listSparseSlices());
     if (context.effort() == 0) {
       result = runStages(List.of(dense.get(0), sameKey));
-      return result.isPresent() ? result : convertBackgroundRace(finding);
+      // The next attempt replays a short finding often enough, at less cost than a conversion.
+      return result.isPresent() || finding.schedule().isShort()
+          ? result
+          : convertBackgroundRace(finding);
     }
     result = runStages(List.of(sameKey));
     for (int index = 1; index < modes.size() && result.isEmpty(); index++) {
