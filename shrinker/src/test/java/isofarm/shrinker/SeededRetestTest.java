@@ -519,6 +519,24 @@ class SeededRetestTest {
         .isEqualTo(isAbsent ? ReplayOutcome.ABSENT : ReplayOutcome.UNDECIDABLE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"begin, ABSENT", "isofarm_serve, UNUSABLE"})
+  void raceOfAnAddedThreadIsAbsentFromAnOlderBuildWhoseCodeCanBeSuspended(
+      String statementStack, ReplayOutcome expected) throws Exception {
+    Replayer tested = new SynchronousReplayer((steps, mode) -> replayWithPreemptions(buggy, steps));
+    List<Action.Preempt> statementLocations = List.of(createPreemption("atomic:2", statementStack));
+    Replayer older =
+        new SynchronousReplayer(
+            (steps, mode) ->
+                Suspension.listSuspensions(steps).stream().allMatch(each -> each.anchorIndex() == 0)
+                    ? replayWithPreemptions(
+                        fixed, PreemptionSteps.mapPreemptions(steps, Action.Preempt::asMissed))
+                    : replayAtLocations(steps, statementLocations, unused -> false));
+
+    assertThat(BuildComparator.compareBuilds(createRace(), tested, older).outcome())
+        .isEqualTo(expected);
+  }
+
   /** {@code stack} lists functions, the innermost first. */
   private static Action.Preempt createPreemption(String location, String stack) {
     return new Action.Preempt(

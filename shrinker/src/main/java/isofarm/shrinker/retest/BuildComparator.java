@@ -171,6 +171,11 @@ public final class BuildComparator {
       // The rate of the stored schedule there would measure how well its location was guessed.
       older = createSeries(stored.withCounterexample(stored.origin(), relocated.get()), olderBuild);
       report = older.replayUntilDecided();
+    } else if (report.doubt() != null && !search.getUnreachableIds().isEmpty()) {
+      // The sandbox can suspend this build's other threads, so it lacks the one of the race.
+      older = createSeries(stored, olderBuild);
+      older.setUnreachableIds(search.getUnreachableIds());
+      report = older.replayUntilDecided();
     }
     if (report.doubt() != null) {
       tested.extendRuns(MINIMUM_RUN_COUNT);

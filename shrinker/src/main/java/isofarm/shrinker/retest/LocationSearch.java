@@ -112,6 +112,8 @@ final class LocationSearch {
       search.recordDoubt(
           "the case suspends a thread in %s, and the sandbox found no such location in this build's own code"
               .formatted(PreemptionSteps.nameFunction(suspension.preempt())));
+    } else if (locations.isEmpty()) {
+      search.recordUnreachable(suspension.preempt().id());
     }
     return Optional.empty();
   }

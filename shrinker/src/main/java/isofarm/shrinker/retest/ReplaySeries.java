@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -170,6 +171,11 @@ public final class ReplaySeries {
 
   @Nullable Counterexample getSharedFailure() {
     return sharedFailure;
+  }
+
+  /** See {@link TriggerCheck#setUnreachableIds}. Call it before the first replay. */
+  void setUnreachableIds(Set<Integer> ids) {
+    triggerCheck.setUnreachableIds(ids);
   }
 
   void setMeasuredCounts(ReplayCounts counts) {

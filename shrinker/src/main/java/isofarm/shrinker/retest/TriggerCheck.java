@@ -17,6 +17,7 @@ import isofarm.shrinker.schedule.UnitTree;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -50,6 +51,7 @@ final class TriggerCheck {
 
   private final Schedule stored;
   private final BitSet decisiveIndexes = new BitSet();
+  private Set<Integer> unreachableIds = Set.of();
 
   /**
    * In a long history, only the proof's transactions are decisive, or the one in which the target
@@ -74,6 +76,11 @@ final class TriggerCheck {
         .forEach(decisiveIndexes::set);
   }
 
+  /** Lets a replay miss the preemptions {@code ids}, at whose steps no thread of the build runs. */
+  void setUnreachableIds(Set<Integer> ids) {
+    unreachableIds = ids;
+  }
+
   Result checkReplay(Replay replay) {
     if (replay.lacksSuspensions()) {
       return new Result(
@@ -83,7 +90,10 @@ final class TriggerCheck {
     if (stored.isShort()
         && replay.steps().stream()
             .anyMatch(
-                step -> step.action() instanceof Action.Preempt preempt && preempt.isMissed())) {
+                step ->
+                    step.action() instanceof Action.Preempt preempt
+                        && preempt.isMissed()
+                        && !unreachableIds.contains(preempt.id()))) {
       return new Result(Status.NOT_EXECUTED, "no thread reached the location of a preemption");
     }
     if (hasIdleStall(replay.steps()) && !hasIdleStall(stored.getSteps())) {

@@ -33,6 +33,7 @@ import isofarm.shrinker.trial.Trial;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,6 +73,7 @@ final class VariantSearch {
   private final SequentialTest test;
   private final IdentityHashMap<Variant, Trial> decidedTrials = new IdentityHashMap<>();
   private final Map<Action.Preempt, Action.Preempt> ownLocations = new HashMap<>();
+  private final Set<Integer> unreachableIds = new HashSet<>();
   private int hitCount;
   private boolean wasRefused;
   private @Nullable String doubt;
@@ -117,6 +119,15 @@ final class VariantSearch {
   /** Returns why passes of all variants do not show absence, or else null. */
   @Nullable String findDoubt() {
     return doubt;
+  }
+
+  /** Records that the step of the preemption {@code id} reaches no location on this build. */
+  void recordUnreachable(int id) {
+    unreachableIds.add(id);
+  }
+
+  Set<Integer> getUnreachableIds() {
+    return Set.copyOf(unreachableIds);
   }
 
   void recordDoubt(String reason) {
