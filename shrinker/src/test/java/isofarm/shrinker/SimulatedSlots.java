@@ -40,6 +40,8 @@ final class SimulatedSlots implements Replayer {
     long startNanos = nanos;
     submittedCount++;
     return new CompletableFuture<>() {
+      private long ownEndNanos;
+
       @Override
       public CompletableFuture<Replay> whenComplete(
           BiConsumer<? super Replay, ? super Throwable> action) {
@@ -53,9 +55,18 @@ final class SimulatedSlots implements Replayer {
         return super.thenApply(function);
       }
 
+      @Override
+      public boolean cancel(boolean mayInterrupt) {
+        if (isDone()) {
+          endNanos.remove(ownEndNanos);
+        }
+        return super.cancel(mayInterrupt);
+      }
+
       private void runReplay() {
         complete(build.replaySchedule(schedule, mode).join());
-        endNanos.add(startNanos + measureDuration.apply(schedule).toNanos());
+        ownEndNanos = startNanos + measureDuration.apply(schedule).toNanos();
+        endNanos.add(ownEndNanos);
       }
     };
   }

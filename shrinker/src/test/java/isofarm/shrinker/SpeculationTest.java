@@ -133,6 +133,28 @@ class SpeculationTest {
   }
 
   @Test
+  void publicationReducesAShortSandboxedScheduleWhoseRemovalsKeepFailing() throws Exception {
+    SeededBuild build =
+        new SeededBuild(
+            InMemoryBuild.withBugs(Bug.LOST_UPDATE), 1, steps -> countKills(steps) > 0 ? 1 : 0);
+    Finding finding =
+        build.recordFinding(
+            List.of(new Action.Kill(1), new Action.Start(1)),
+            createFiller("row", 15) + LOST_UPDATE);
+    SimulatedSlots slots = new SimulatedSlots(build, 100, unused -> SLOW);
+    Counterexample start = finding.counterexample();
+
+    MinimalCase minimal =
+        Shrunk.createShrinker(finding, slots, ShrinkListener.NONE)
+            .publishCase(
+                start, new ReducedFinding(start, CauseClassifier.guessCause(start)), null, 0)
+            .orElseThrow();
+
+    assertThat(minimal.schedule().counterexample().countOperations()).isEqualTo(4);
+    assertThat(slots.getElapsedTime()).isLessThan(SLOW.multipliedBy(50));
+  }
+
+  @Test
   void manyOutagesAndSleepsGoInChunksOnOneSlot() throws Exception {
     Action.Kill powerLoss = new Action.Kill(1, /* losesPower= */ true);
     List<Action> actions = new ArrayList<>();

@@ -178,11 +178,13 @@ public final class SchedulingPolicy {
     }
     int idleCount = countHelpers(taskId) + 1;
     int ownerCount = 0;
+    Backlog backlog = state.getBacklog(campaign);
     for (Lease other : state.getLeaseIndex().getLeases(campaign)) {
       if (!(other.getTask() instanceof Task.Replay)) {
         idleCount--;
         boolean isOwner =
-            !(other.getTask() instanceof Task.Fuzz) && getJob(other).urgency() != Urgency.OPTIONAL;
+            !(other.getTask() instanceof Task.Fuzz)
+                && backlog.getJob(other.getTask()).urgency() != Urgency.OPTIONAL;
         ownerCount += isOwner ? 1 : 0;
       }
     }

@@ -15,6 +15,7 @@ import isofarm.shrinker.reduction.Stabilizer;
 import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Reordering;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.trial.Neighborhood;
 import isofarm.shrinker.trial.Trial;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -72,6 +73,16 @@ final class CandidateSearch {
     }
     mode = ReplayMode.FRESH;
     return reduceLongSchedule(start, listener);
+  }
+
+  /** Reduces {@code start} if it is sandboxed. Each of its replays is then fresh and exact. */
+  Recording reduceExactSchedule(Recording start) throws InterruptedException {
+    if (!Neighborhood.hasMembers(start.schedule()) || start.isHang()) {
+      return start;
+    }
+    Reduction reduction = createReduction(start, ReplayMode.FRESH);
+    Reducer.FINDINGS.runPasses(reduction);
+    return reduction.getCurrent();
   }
 
   /** Returns a fresh recording of the simplest form of {@code start}, which has failed before. */

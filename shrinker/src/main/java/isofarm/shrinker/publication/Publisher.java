@@ -39,6 +39,9 @@ public final class Publisher {
   /** With more untested units, a further removal probably fails, so simplification can wait. */
   private static final int MAX_SIMPLIFIED_UNTESTED_COUNT = 4;
 
+  /** Where so many removals have failed, more will, and each would restart the check. */
+  private static final int REMOVALS_PER_REDUCTION = 3;
+
   /** The successive recordings of one sandbox seed, of which one must replay to itself. */
   private static final int EXACT_ATTEMPT_COUNT = 4;
 
@@ -63,6 +66,7 @@ public final class Publisher {
 
   private final int earlierPublicationCount;
   private boolean isStabilizationTried;
+  private int shortRemovalCount;
 
   /**
    * Creates the publisher of one attempt.
@@ -197,8 +201,13 @@ public final class Publisher {
         progress.enterStage(ShrinkProgress.Stage.REDUCING);
         reduced =
             candidates.reduceLongSchedule(removal, gain -> progress.offerCheckpoint(context, gain));
-      } else if (NeededUnits.isTracked(removal.schedule()) && !removal.isRepeated()) {
-        return verifyRemovalWithFaults(removal);
+      } else {
+        if (++shortRemovalCount % REMOVALS_PER_REDUCTION == 0) {
+          reduced = candidates.reduceExactSchedule(removal);
+        }
+        if (NeededUnits.isTracked(reduced.schedule()) && !reduced.isRepeated()) {
+          return verifyRemovalWithFaults(reduced);
+        }
       }
       return Optional.of(findCandidate(reduced).orElse(reduced));
     } catch (BudgetExceededException e) {

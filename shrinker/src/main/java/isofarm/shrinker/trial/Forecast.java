@@ -42,8 +42,10 @@ public final class Forecast implements AutoCloseable {
   private final Runnable onClose;
   private DryRun dryRun;
 
-  /** The replays that are expected next. */
-  private List<Request> expected = List.of();
+  /** The requests of the latest dry run, and the index of the one that is expected next. */
+  private List<Request> requests = List.of();
+
+  private int nextIndex;
 
   private boolean isStale = true;
   private boolean isTruncated;
@@ -60,27 +62,37 @@ public final class Forecast implements AutoCloseable {
     isStale = true;
   }
 
-  /** Records a request of the real search. */
+  /**
+   * Records a request of the real search. A dry run starts at the beginning of a pass, so the real
+   * search can reach its first requests last.
+   */
   void addRequest(Request request) {
     latest = request;
-    expected = expected.subList(expected.indexOf(request) + 1, expected.size());
+    int offset = getExpected().indexOf(request);
+    int index = offset >= 0 ? nextIndex + offset : requests.indexOf(request);
+    nextIndex = index >= 0 ? index + 1 : nextIndex;
+  }
+
+  private List<Request> getExpected() {
+    return requests.subList(nextIndex, requests.size());
   }
 
   /** Returns the replays that follow the latest request, or all if the dry run lacks that one. */
   List<Request> listExpected(int width, Function<Replayer, ReplayEvaluator> createEvaluator)
       throws InterruptedException {
-    if (isStale || (isTruncated && expected.size() < width)) {
+    if (isStale || (isTruncated && getExpected().size() < width)) {
       Recorder recorder = new Recorder(latest, ROUND_COUNT * width);
       try {
         dryRun.runSearch(createEvaluator.apply(recorder));
       } catch (EndException | BudgetExceededException e) {
         // The recorded requests are still a prediction.
       }
-      expected = recorder.requests;
+      requests = recorder.requests;
+      nextIndex = recorder.nextIndex;
       isTruncated = recorder.isTruncated;
       isStale = false;
     }
-    return expected;
+    return getExpected();
   }
 
   @Override
@@ -88,9 +100,10 @@ public final class Forecast implements AutoCloseable {
     onClose.run();
   }
 
-  /** Records up to {@code limit} requests that follow {@code start}. */
+  /** Records the requests up to {@code limit} after {@code start}. */
   private static final class Recorder implements Replayer {
     final List<Request> requests = new ArrayList<>();
+    int nextIndex;
     boolean isTruncated;
     private final int limit;
     private @Nullable Request start;
@@ -104,17 +117,16 @@ public final class Forecast implements AutoCloseable {
     @Override
     public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
       Request request = new Request(schedule, mode);
-      if (request.equals(start)) {
-        start = null;
-        requests.clear();
-        stepCount = 0;
-        return CompletableFuture.completedFuture(MISS);
-      }
       requests.add(request);
       stepCount += schedule.size();
-      isTruncated = start == null && requests.size() >= limit;
+      if (request.equals(start)) {
+        start = null;
+        nextIndex = requests.size();
+        stepCount = 0;
+      }
+      isTruncated = start == null && requests.size() - nextIndex >= limit;
       if (isTruncated
-          || requests.size() >= MAXIMUM_REQUEST_COUNT
+          || requests.size() - nextIndex >= MAXIMUM_REQUEST_COUNT
           || stepCount >= ROUND_COUNT * Prefetcher.MAXIMUM_STEP_COUNT) {
         throw new EndException();
       }
