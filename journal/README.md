@@ -11,6 +11,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [bundle-transfer](bundle-transfer.md): Spreading a bundle without the leader
 - [campaign-archives](campaign-archives.md): State that does not grow with age
 - [cause-classifier](cause-classifier.md): One classifier of cause
+- [cause-experiments](cause-experiments.md): A cause names only what several seeds need
 - [checker-atomic-visibility](checker-atomic-visibility.md): Read atomic and monotonic atomic view
 - [checker-cycle-search](checker-cycle-search.md): Searching a component for cycles
 - [checker-engine-oracle](checker-engine-oracle.md): An oracle that executes correct engines

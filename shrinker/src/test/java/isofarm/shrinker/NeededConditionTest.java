@@ -13,11 +13,13 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.SourceFrame;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
 import isofarm.history.step.Verb;
+import isofarm.history.step.VolumeFiller;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cause names only the conditions that its failure needs under several seeds. */
 class NeededConditionTest {
@@ -61,6 +64,18 @@ class NeededConditionTest {
     assertThat(delay.title())
         .isEqualTo("lost update; needs a thread that is delayed at any location");
     assertThat(delay.findRaceKind()).contains("race:");
+  }
+
+  /** A sleep of exactly its duration has the same effect as the suspension. */
+  @Test
+  @ExpectedToFail(value = "imprecise-titles", withExceptions = AssertionError.class)
+  void suspensionThatOnlyTakesAnExactTimeNamesNoFunction() throws Exception {
+    Cause cause =
+        reduceSchedule(
+            Map.of(2, List.of(createPreemption(1, "lock")), 6, List.of(RESUMPTION)),
+            steps -> isSuspendedAt(steps, "lock") || hasAction(steps, new Action.Sleep(7)));
+
+    assertThat(cause.key()).doesNotContain("preemption");
   }
 
   @Test
@@ -114,6 +129,26 @@ class NeededConditionTest {
                     || hasAction(steps, KILL_DURING_THIRD_SYNC));
 
     assertThat(cause.key()).endsWith("+fault:kill").doesNotContain("hold");
+  }
+
+  @Test
+  void fillerThatIsOnlyAFurtherCommitIsNoBackgroundWork() throws Exception {
+    Request filler = VolumeFiller.createWrite(0);
+    List<Step> schedule =
+        insertActions(
+            "1 GET x; 2 GET x; 3 PUT %s %s; 3 COMMIT; 2 PUT x 2; 2 COMMIT; 1 PUT x 1; 1 COMMIT"
+                .formatted(filler.first(), filler.second()),
+            Map.of(2, List.of(createPreemption(1, "commit")), 9, List.of(RESUMPTION)));
+
+    Cause cause =
+        reduceFinding(
+            schedule,
+            createReplayer(
+                steps ->
+                    isSuspendedAt(steps, "commit")
+                        && steps.stream().filter(step -> step.hasVerb(Verb.PUT)).count() == 3));
+
+    assertThat(cause.title()).isEqualTo("lost update; needs a thread suspended in commit");
   }
 
   /** The race needs the timer during the suspension at "commit". */

@@ -14,6 +14,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.schedule.Unit;
+import isofarm.shrinker.trial.ReplayCost;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,9 +31,15 @@ public final class RaceNaming {
   /** A window has gaps where the thread holds a lock that the other thread needs. */
   private static final int MAX_GAP_POINT_COUNT = 4;
 
+  /** The statements for these passes, which start an instance for each replay. */
+  private static final long BUDGET = 400 * ReplayCost.STATEMENTS_PER_START;
+
   private RaceNaming() {}
 
   public static void nameRaces(Reduction reduction) throws InterruptedException {
+    // The end of the reduction's budget would discard its result.
+    SearchContext context = reduction.getContext();
+    context.startBudget(BUDGET * context.getEffortFactor());
     if (reduction.getSchedule().hasPreemption()) {
       reduceAfter(reduction, SuspensionIsolation.isolateSuspension(reduction));
     }
@@ -89,6 +96,12 @@ public final class RaceNaming {
                             .mapToObj(schedule::getStep)
                             .anyMatch(VolumeFiller::startsBackgroundWork))
             .toList();
+    // A filler can also be needed only as a further commit.
+    Schedule shortened =
+        schedule.mapRequests(each -> VolumeFiller.isFiller(each) ? each.withValue("v") : each);
+    if (!units.isEmpty() && reduction.adoptVariant(shortened)) {
+      return true;
+    }
     Schedule plain = schedule.removeUnits(units);
     int index = plain.findIndex(schedule.getId(suspension.index()));
     for (int rank = 1; !units.isEmpty() && rank <= MAX_SIMILAR_RANK; rank++) {

@@ -319,7 +319,7 @@ public final class Schedule {
     return new Schedule(newSteps, ids, nextId);
   }
 
-  Schedule mapRequests(UnaryOperator<Request> mapping) {
+  public Schedule mapRequests(UnaryOperator<Request> mapping) {
     return mapSteps(
         step ->
             step.action() instanceof Request request
