@@ -87,6 +87,27 @@ class PreemptionIT {
         .endsWith("needs a thread suspended in commit_transaction");
   }
 
+  /** The race gets an offset as its name, so only the experiment on the muted build covers it. */
+  @Test
+  void mutedRacePassesOnAStrippedBuildAndKeepsItsGroup() throws Exception {
+    Path campaign =
+        buildServer(
+            "broken",
+            "execution: sandbox\nrace_share: 1\noperations: 1500\nseeds: 2",
+            "EARLY_PUBLICATION");
+    assertExitCode(1, "run", campaign, "--seed=0", "--slots=2", "--out=out");
+    assertExitCode(0, "group", "mute", "g1", "--out=out");
+    String server = directory.resolve("broken/server").toString();
+    assertThat(new ProcessBuilder("strip", server).inheritIO().start().waitFor()).isZero();
+
+    assertExitCode(0, "run", campaign, "--seed=0", "--slots=2", "--out=out");
+
+    JsonNode report = Json.MAPPER.readTree(directory.resolve("out/report.json").toFile());
+    assertThat(report.get("groups")).hasSize(1);
+    assertThat(report.at("/groups/0/id").asText()).isEqualTo("g1");
+    assertThat(report.at("/groups/0/former_ids")).isNotEmpty();
+  }
+
   @Test
   void backgroundThreadIsSuspendedWhileAClientCommits() throws Exception {
     assertThat(shrinkFirstFinding("UNLOCKED_COMPACTION", 3_000))

@@ -1,25 +1,26 @@
 package isofarm.cli;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import isofarm.history.format.FindingFormat;
 import static isofarm.cli.IsofarmProcess.runIsofarm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import isofarm.base.Json;
 import isofarm.cli.IsofarmProcess.Result;
+import isofarm.history.format.FindingFormat;
 import isofarm.sandbox.Sandbox;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotIT {
   private static final Path SERVER = Path.of("src/test/resources/timer_server.py").toAbsolutePath();
 
-  private static Result runCampaign(Path directory, String option, int seedCount, String... flags) throws Exception {
+  private static Result runCampaign(Path directory, String option, int seedCount, String... flags)
+      throws Exception {
     assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
     Files.writeString(
         directory.resolve("campaign.yaml"),
@@ -69,8 +70,7 @@ class SnapshotIT {
 
   /** A run has at most one garbage read, and would have many on a snapshot that has been used. */
   @Test
-  void laterSightingsThatOnlyASnapshotHasAreNotCounted(@TempDir Path directory)
-      throws Exception {
+  void laterSightingsThatOnlyASnapshotHasAreNotCounted(@TempDir Path directory) throws Exception {
     Result result = runCampaign(directory, "later-garbage", 8, "--seed=1");
 
     assertThat(result.exitCode()).as(result.toString()).isOne();

@@ -24,6 +24,8 @@ final class CauseOrder {
         CauseOrder::getKey,
         Comparator.comparing(CauseOrder::hasOverlap)
             .thenComparing(key -> !key.contains(SUSPENSION))
+            // An offset in a stripped binary.
+            .thenComparing(key -> key.contains("+0x"))
             .thenComparingInt(key -> -findingCounts.getOrDefault(key, 0)));
   }
 
