@@ -75,6 +75,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [orphan-prevention](orphan-prevention.md): Stopping every process of a target
 - [preemption-controls](preemption-controls.md): Failures that a preemption run causes itself
 - [race-groups](race-groups.md): One group for one race
+- [case-exchange](case-exchange.md): Whether two cases show one bug
 - [preemption-sites](preemption-sites.md): Where the sandbox can suspend a thread
 - [preemption-search](preemption-search.md): Searching for thread races with preemptions
 - [race-search](race-search.md): The held-out races, and what they showed about the search

@@ -53,6 +53,13 @@ record Form(Schedule schedule, Suspension suspension, Preempt ownPoint) {
         || schedule.getStep(suspension.originIndex()).hasVerb(Verb.MAINTAIN);
   }
 
+  /**
+   * Returns the number of suspended statements, which is 0 if a background thread has the window.
+   */
+  int countSuspendedStatements() {
+    return ownPoint.background() ? 0 : Suspension.listSuspensions(schedule.getSteps()).size();
+  }
+
   /** Returns the names of the faults that start after the suspension. */
   Set<String> listLaterFaults() {
     return schedule.getSteps().stream()

@@ -19,10 +19,10 @@ record RaceComparison(
     if (first.needsBackgroundWork() != second.needsBackgroundWork()) {
       return new ExchangeResult(Outcome.DIFFERENT, "only one case needs background work");
     }
-    String reason = "the cases need different faults after the suspension";
+    String reason = "the cases need different suspensions, or different faults after them";
     for (Window firstWindow : first.windows()) {
       for (Window secondWindow : second.windows()) {
-        if (firstWindow.form().listLaterFaults().equals(secondWindow.form().listLaterFaults())) {
+        if (haveSameShape(firstWindow.form(), secondWindow.form())) {
           if (areExchangeable(firstWindow, secondWindow)) {
             return new ExchangeResult(
                 Outcome.SAME_BUG, "each case fails with a suspension in the other's window");
@@ -32,6 +32,12 @@ record RaceComparison(
       }
     }
     return new ExchangeResult(Outcome.DIFFERENT, reason);
+  }
+
+  /** Of two needed suspensions, one can lie in the window of another bug by chance. */
+  private static boolean haveSameShape(Form firstForm, Form secondForm) {
+    return firstForm.countSuspendedStatements() == secondForm.countSuspendedStatements()
+        && firstForm.listLaterFaults().equals(secondForm.listLaterFaults());
   }
 
   private boolean areExchangeable(Window firstWindow, Window secondWindow)

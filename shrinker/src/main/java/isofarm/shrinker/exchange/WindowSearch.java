@@ -60,13 +60,17 @@ record WindowSearch(CaseReplayer replayer) {
         own, listPoints(own, points -> points.stream().limit(MAX_RELOCATION_POINT_COUNT).toList()));
   }
 
+  /** Beside a background thread, a statement that has no window by itself only delays something. */
   private static List<Form> listOwnForms(Schedule schedule) {
     List<Form> forms =
         Suspension.listSuspensions(schedule.getSteps()).stream()
             .filter(each -> !each.preempt().isMissed())
             .map(each -> new Form(schedule, each, each.preempt()))
             .toList();
-    return forms.size() > MAX_SUSPENSION_COUNT ? List.of() : forms;
+    List<Form> background = forms.stream().filter(form -> form.ownPoint().background()).toList();
+    return forms.size() > MAX_SUSPENSION_COUNT
+        ? List.of()
+        : background.isEmpty() ? forms : background;
   }
 
   private Schedule shortenOverlap(Schedule schedule, int index) throws InterruptedException {

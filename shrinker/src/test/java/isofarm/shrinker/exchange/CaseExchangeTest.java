@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CaseExchangeTest {
   private static final List<Step> WRITER = parseScript("2 PUT x 2; 2 COMMIT");
@@ -96,6 +97,30 @@ class CaseExchangeTest {
         createRaceCase(3, SLEEP),
         createRaceCase(12, createSteps(new Action.Sleep(100))),
         SAME_BUG);
+  }
+
+  @Test
+  void oneOfTwoNeededSuspensionsIdentifiesNoBug() throws Exception {
+    List<Step> inner =
+        join(
+            parseScript("2 PUT x 3"),
+            createSteps(
+                new Preempt(2, "atomic:15", 1, false, createPoint(15).stack()),
+                new Action.ResumeThread(2)));
+    Predicate<List<Step>> hasSecond =
+        hasAction(action -> action instanceof Preempt each && each.id() == 2);
+    Predicate<List<Step>> bugs =
+        createRace(4, 9, writesValue("2")).or(createRace(4, 9, IS_WRITE).and(hasSecond));
+    assertOutcome(bugs, createRaceCase(5, WRITER), createRaceCase(5, inner), DIFFERENT);
+  }
+
+  @Test
+  @ExpectedToFail(value = "race-has-two-sides", withExceptions = AssertionError.class)
+  void suspensionsOfEitherStatementOfOneRaceShowOneBug() throws Exception {
+    Predicate<Step> isTask = step -> step.hasVerb(Verb.MAINTAIN);
+    Predicate<List<Step>> bug = createRace(2, 4, isTask).or(createRace(11, 12, IS_WRITE));
+    List<Step> task = List.of(createStep(2, new Request(Verb.MAINTAIN, "flush", "")));
+    assertOutcome(bug, createRaceCase(3, task), createTaskCase(WRITER), SAME_BUG);
   }
 
   @Test
