@@ -46,6 +46,8 @@ From their original histories, 72 findings of the night gave 55 keys before and 
 - The native engine behind the C shim library, built with `-O1`, showed another defect. That library reads a request in one thread and executes it in another, so every suspension counted as one of a
   background thread, and no rule for statements applied. `background-3` and `race-8` shared keys. A thread that writes to a client now counts as that client's. Two campaigns of each version gave
   12 and 10 groups before, and 8 and 10 after, with fewer sightings. So 20 equal seeds were fuzzed with both: they gave 43 findings before and 84 after, 29 of them in one run.
+- An independent model tester's engine on that library had two more defects. A waiter's blocking point was taken from the thread that only reads requests, so the holder of a lock stayed
+  in the case. And a race that loses a commit was titled "stale read", because only causes without a preemption had the experiment for losses. That now takes one replay for a stale read of a race, and up to three for a loss.
 
 ## What failed, and wrong guesses
 

@@ -32,6 +32,11 @@ class RecoveryTitleTest {
   /** After a kill, the store hides the earlier writes until it was quiet for {@code lagMillis}. */
   private static Replay replayOnStore(
       List<Step> schedule, int lagMillis, boolean hidesLaterWrites) {
+    return replayOnStore(schedule, lagMillis, hidesLaterWrites, true);
+  }
+
+  private static Replay replayOnStore(
+      List<Step> schedule, int lagMillis, boolean hidesLaterWrites, boolean isBugOn) {
     Map<String, String> values = new HashMap<>();
     Map<String, String> hiddenValues = new HashMap<>();
     Map<Integer, Map<String, String>> writesBySession = new HashMap<>();
@@ -41,7 +46,7 @@ class RecoveryTitleTest {
       Reply reply = Reply.OK;
       Map<String, String> writes =
           writesBySession.computeIfAbsent(step.session(), unused -> new HashMap<>());
-      if (step.action() instanceof Action.Kill) {
+      if (step.action() instanceof Action.Kill && isBugOn) {
         wasKilled = true;
         hiddenValues.putAll(values);
         values.clear();
@@ -144,6 +149,29 @@ class RecoveryTitleTest {
             steps -> replayOnStore(steps, Integer.MAX_VALUE, false));
 
     assertThat(cause.title()).isEqualTo("lost commit; needs a kill");
+  }
+
+  /** The store hides the write only if a thread was suspended before the kill. */
+  @ParameterizedTest
+  @CsvSource({"2147483647, lost commit", "1000, stale read realtime"})
+  void raceThatLosesAWriteIsALostCommit(int lagMillis, String expectedName) throws Exception {
+    Action preemption = new Action.Preempt(1, "flush", 1, false, List.of());
+    List<Step> schedule = surroundKill("1 PUT x 1; 1 COMMIT", "2 GET x; 2 COMMIT");
+    schedule.add(3, new Step(0, preemption, Reply.OK, 0));
+
+    Cause cause =
+        classifySchedule(
+            schedule,
+            ConsistencyModel.STRICT_SERIALIZABLE,
+            steps ->
+                replayOnStore(
+                    steps,
+                    lagMillis,
+                    false,
+                    steps.stream().map(Step::action).anyMatch(preemption::equals)));
+
+    assertThat(cause.title())
+        .isEqualTo(expectedName + "; needs a kill and a thread suspended in flush");
   }
 
   @Test

@@ -172,10 +172,18 @@ record Survey(List<Point> points) {
 
   /** Only the first point of an acquisition is also reached if the lock is free. */
   private Optional<Preempt> findBlockingPoint(Preempt preempt) {
+    // A thread that only reads the request starts before the one that executes it.
+    long threadId =
+        points.stream()
+            .filter(point -> point.hit.isClientThread())
+            .mapToLong(point -> point.hit.threadId())
+            .distinct()
+            .reduce(-1, (earlier, later) -> later);
     List<Preempt> own =
         points.stream()
             .filter(
-                point -> point.hit.isClientThread() && point.hit.kind() != SiteKind.SHARED_ACCESS)
+                point ->
+                    point.hit.threadId() == threadId && point.hit.kind() != SiteKind.SHARED_ACCESS)
             .map(point -> point.toPreempt(preempt.id(), 0))
             .toList();
     int index = own.size() - 1;

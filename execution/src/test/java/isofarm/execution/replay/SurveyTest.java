@@ -76,6 +76,22 @@ class SurveyTest {
   }
 
   @Test
+  void statementBlocksInTheThreadThatExecutesIt() {
+    Survey.Point lock = createPoint(16, SiteKind.ATOMIC, true, "commit:1");
+    Hit inExecutor = new Hit(1, "commit:1", SiteKind.ATOMIC, 1, 7, true, 0);
+    Survey survey =
+        new Survey(
+            List.of(
+                createPoint(16, SiteKind.ATOMIC, true, "enqueue:1"),
+                new Survey.Point(inExecutor, lock.stack()),
+                createPoint(16, SiteKind.SYSTEM_CALL, true, "receive:2")));
+
+    Preempt moved = survey.choosePoint(lock.toPreempt(1, 0).withMove(Preempt.Move.BLOCKING, 0));
+
+    assertThat(PreemptionSteps.nameFunction(moved)).isEqualTo("commit");
+  }
+
+  @Test
   void rankOfAMoveOutOfACallSkipsPlainAccesses() {
     Survey.Point start = createPoint(16, SiteKind.ATOMIC, true, "validate:1 commit:2 serve:9");
     Survey survey =

@@ -233,7 +233,7 @@ public final class CauseFormatter {
     return new Cause(
         staleRead.key(),
         staleRead.variant(),
-        LOSS_TITLE + staleRead.title().substring(Phenomenon.STALE_READ.title.length()),
+        staleRead.title().replaceFirst("^[^;(]*[^;( ]", LOSS_TITLE),
         staleRead.description() + " " + Cause.describeLoss(model),
         staleRead.conditions());
   }

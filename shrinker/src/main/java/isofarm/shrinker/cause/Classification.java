@@ -71,7 +71,7 @@ record Classification(
   private Cause explainPreemptions(Symptom failure) throws InterruptedException {
     PreemptionExperiment.Result result = PreemptionExperiment.runExperiment(context, reduced);
     if (result.suspension() != null) {
-      return explainLocation(failure, result.suspension());
+      return testRaceForLoss(explainLocation(failure, result.suspension()));
     }
     TriggerCondition timing =
         switch (result.outcome()) {
@@ -288,6 +288,20 @@ record Classification(
             && !reduced.failure().anomaly().equals("lost-commit")
         ? testForLoss(cause, basic.symptom())
         : cause;
+  }
+
+  /** One race can lose a write in one schedule and delay it in another, so no result is reused. */
+  private Cause testRaceForLoss(Cause cause) throws InterruptedException {
+    if (reduced.failure().anomaly().equals("lost-commit")) {
+      return cause;
+    }
+    Symptom first = finder.findCitedSymptom(reduced);
+    return first.phenomenon() != Phenomenon.STALE_READ
+        ? cause
+        : new LossExperiment(context, first, finder.createOracle(first))
+            .proveLoss()
+            .map(model -> CauseFormatter.markLoss(cause, model))
+            .orElse(cause);
   }
 
   private Cause testForLoss(Cause cause, Symptom staleRead) throws InterruptedException {

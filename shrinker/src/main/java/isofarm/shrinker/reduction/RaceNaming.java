@@ -64,6 +64,10 @@ public final class RaceNaming {
   private static void reduceAfter(Reduction reduction, boolean isChanged)
       throws InterruptedException {
     if (isChanged) {
+      if (reduction.getRate() < 1) {
+        // The new form usually always fails, and then needs one replay for each candidate.
+        var unused = reduction.calibrateTest(Precision.REDUCTION);
+      }
       reduction.forgetEdits();
       Reducer.FINDINGS.runPasses(reduction);
     }

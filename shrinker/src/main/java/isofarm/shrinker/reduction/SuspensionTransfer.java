@@ -73,8 +73,12 @@ record SuspensionTransfer(Reduction reduction, Suspension holder, int waiterInde
   private boolean adoptTransfer() throws InterruptedException {
     Optional<Preempt> blocking = findBlockingPoint();
     long waiterCount = streamWaiters(reduction.getSchedule(), holder).count();
+    // Even if the holder's schedule fails only at times, one in the waiter's window always does.
+    Reduction reliable =
+        Reduction.forFailure(
+            reduction.getContext(), reduction.getCurrent(), ReplayMode.ACCELERATED);
     for (Schedule candidate : blocking.map(this::listCandidates).orElse(List.of())) {
-      Optional<Recording> hit = reduction.findHit(candidate);
+      Optional<Recording> hit = reliable.findHit(candidate);
       // With as many waiters, the two statements have only changed their roles.
       if (hit.isPresent()
           && findAddedSuspension(hit.get().schedule().getSteps())
