@@ -148,6 +148,22 @@ class PreemptionIT {
         .contains("is suspended in begin_transaction");
   }
 
+  /** That library reads each request in one thread, and executes and answers it in another. */
+  @Test
+  void threadThatAnswersASessionIsNoBackgroundThread() throws Exception {
+    Path campaign =
+        buildServer(
+            "broken",
+            "execution: sandbox\nrace_share: 1",
+            List.of(
+                "cc",
+                "-I" + ROOT.resolve("shims/c"),
+                SOURCE.resolveSibling("shim_race_store.c").toString()));
+
+    assertThat(shrinkFirstFinding(campaign, 3_000))
+        .containsPattern("the thread of session . is suspended in commit_transaction");
+  }
+
   @Test
   void lockTimeoutBehindASuspendedThreadIsNoFailure() throws Exception {
     Path campaign = buildServer("correct", "execution: sandbox\nrace_share: 1");
@@ -174,9 +190,13 @@ class PreemptionIT {
     assertThat(operationCounts).anySatisfy(count -> assertThat(count).isBetween(1, 3_000));
   }
 
-  /** About 85% of the seeds find each race, so a correct search fails once in 4,000 calls. */
   private String shrinkFirstFinding(String bug, int operationCount) throws Exception {
-    Path campaign = buildServer("broken", "execution: sandbox\nrace_share: 1", bug);
+    return shrinkFirstFinding(
+        buildServer("broken", "execution: sandbox\nrace_share: 1", bug), operationCount);
+  }
+
+  /** About 85% of the seeds find each race, so a correct search fails once in 4,000 calls. */
+  private String shrinkFirstFinding(Path campaign, int operationCount) throws Exception {
     List<Integer> failingSeeds = new ArrayList<>();
     for (int seed = 1; seed <= MAX_SEED_COUNT && failingSeeds.size() < FAILING_SEED_COUNT; seed++) {
       Result run =
@@ -205,10 +225,16 @@ class PreemptionIT {
 
   /** Returns the campaign file of a new build with {@code macros}. */
   private Path buildServer(String name, String campaignLines, String... macros) throws Exception {
-    Path bundle = Files.createDirectory(directory.resolve(name));
-    List<String> command = new ArrayList<>(List.of("g++", "-g", "-O1", "-std=c++17", "-pthread"));
+    List<String> command = new ArrayList<>(List.of("g++", "-std=c++17", SOURCE.toString()));
     Stream.of(macros).forEach(macro -> command.add("-D" + macro));
-    command.addAll(List.of(SOURCE.toString(), "-o", bundle.resolve("server").toString()));
+    return buildServer(name, campaignLines, command);
+  }
+
+  private Path buildServer(String name, String campaignLines, List<String> compilation)
+      throws Exception {
+    Path bundle = Files.createDirectory(directory.resolve(name));
+    List<String> command = new ArrayList<>(compilation);
+    command.addAll(List.of("-g", "-O1", "-pthread", "-o", bundle.resolve("server").toString()));
     assertThat(new ProcessBuilder(command).inheritIO().start().waitFor()).isZero();
     return Files.writeString(
         directory.resolve(name + ".yaml"),
