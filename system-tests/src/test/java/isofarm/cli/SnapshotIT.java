@@ -31,7 +31,7 @@ class SnapshotIT {
     List<String> arguments =
         new ArrayList<>(List.of("run", "campaign.yaml", "--workers=1", "--slots=1", "--out=out"));
     arguments.addAll(List.of(flags));
-    return runIsofarm(directory, arguments.toArray(String[]::new));
+    return runIsofarm(directory, arguments.toArray());
   }
 
   /** A restore does not reset the options of a socket, so this correct server crashes after one. */
