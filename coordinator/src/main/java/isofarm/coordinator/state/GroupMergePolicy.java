@@ -46,10 +46,8 @@ final class GroupMergePolicy {
   /** A merge needs this many matching keys of each group, or all that were tried. */
   private static final int REQUIRED_KEY_COUNT = 2;
 
-  /** A drain waits this long after its last case, or for a twentieth of the fuzzing time. */
-  private static final long MIN_DRAIN_TIMEOUT_MILLIS = 8_000;
-
-  private static final int FUZZING_TO_TIMEOUT_RATIO = 20;
+  /** A drain waits this long after its last case. The next campaign runs what remains. */
+  private static final long DRAIN_TIMEOUT_MILLIS = 8_000;
 
   private final CampaignGate result;
   private final CampaignSeries series;
@@ -153,11 +151,7 @@ final class GroupMergePolicy {
       startMillis =
           Math.max(startMillis, campaign.startMillis + (long) (1000 * last.publishedAfterSeconds));
     }
-    long timeoutMillis =
-        Math.max(
-            MIN_DRAIN_TIMEOUT_MILLIS,
-            (campaign.fuzzEndMillis - campaign.startMillis) / FUZZING_TO_TIMEOUT_RATIO);
-    return state.getNow() - startMillis < timeoutMillis
+    return state.getNow() - startMillis < DRAIN_TIMEOUT_MILLIS
         && streamAwaitedTasks(state, campaign).findAny().isPresent();
   }
 
