@@ -49,6 +49,9 @@ From their original histories, 72 findings of the night gave 55 keys before and 
 - An independent model tester's engine on that library had two more defects. A waiter's blocking point was taken from the thread that only reads requests, so the holder of a lock stayed
   in the case. And a race that loses a commit was titled "stale read", because only causes without a preemption had the experiment for losses. That now takes one replay for a stale read of a race, and up to three for a loss.
 
+On that engine, empty transactions also took the time until a timer of 50 ms, so `SuspensionIsolation` replaces them by its sleep. A case stays without a location if the seed's scheduler alone
+interrupts the racing thread. Only a search for that suspension could name it, at up to thousands of replays. Such cases share one group, which held three bugs on 400 cores.
+
 ## What failed, and wrong guesses
 
 - **"Several seeds expose a coincidence."** They do not. Timers hardly depend on the seed, so a case that needed four rollbacks to reach a tick failed under 9 of 9. Only moving the timer helps.

@@ -348,6 +348,7 @@ public final class Shrinker {
     // The cause is checked with replays of its own, because the cached ones gave that cause.
     evaluator.setCache(new ReplayCache());
     evaluator.setSkipsQuietPeriods(false);
+    evaluator.setKeepsLocations(true);
     // A reduction on the finding's own process cannot see that a word of an error varies.
     Recording own =
         maskVaryingWords(context, Recording.fromCounterexample(reduced.counterexample()));
@@ -471,6 +472,7 @@ public final class Shrinker {
     // A retry must not be answered by the cached misses of the attempt that it follows.
     evaluator.setCache(effort == 0 ? classifier.getCache() : new ReplayCache());
     evaluator.setSkipsQuietPeriods(true);
+    evaluator.setKeepsLocations(false);
     evaluator.setEffort(effort);
     return new SearchContext(
         evaluator, model, target, classifier.getBegin(), effort, requiredBaseline);

@@ -151,6 +151,55 @@ class NeededConditionTest {
     assertThat(cause.title()).isEqualTo("lost update; needs a thread suspended in commit");
   }
 
+  /** A replayer moves a preemption with a rank if its own location is not reached. */
+  @Test
+  void removalOfTheStepOfAPreemptionDoesNotMoveItToAnotherBug() throws Exception {
+    Action sleep = new Action.Sleep(50);
+    Replayer build =
+        buggy.failWhen(
+            (steps, mode) ->
+                Suspension.listSuspensions(steps).stream()
+                    .map(Suspension::preempt)
+                    .filter(each -> !each.isMissed() && each.move() == Preempt.Move.NONE)
+                    .anyMatch(each -> hasAction(steps, sleep) || each.rank() > 0));
+    Preempt timer = new Preempt(1, "timer", 1, true, List.of());
+    Counterexample finding =
+        recordFinding(
+            insertActions(
+                Scripts.LOST_UPDATE, Map.of(2, List.of(sleep, timer), 6, List.of(RESUMPTION))),
+            build);
+
+    MinimalCase result =
+        buggy
+            .createShrinker(buggy.createClassifier(), build, ShrinkListener.NONE)
+            .shrinkFinding(finding, null)
+            .orElseThrow();
+
+    assertThat(result.schedule().counterexample().steps()).map(Step::action).contains(sleep);
+  }
+
+  /** The timer fires during the suspension if a third transaction or a sleep takes the time. */
+  @Test
+  void emptyTransactionThatOnlyTakesTimeIsReplacedByASleep() throws Exception {
+    List<Step> schedule =
+        insertActions(
+            "1 GET x; 3 BEGIN; 3 COMMIT; 2 GET x; 2 PUT x 2; 2 COMMIT; 1 PUT x 1; 1 COMMIT",
+            Map.of(2, List.of(createPreemption(1, "commit")), 8, List.of(RESUMPTION)));
+
+    Cause cause =
+        reduceFinding(
+            schedule,
+            createReplayer(
+                steps ->
+                    isSuspendedAt(steps, "commit")
+                        && steps.stream()
+                            .anyMatch(
+                                step ->
+                                    step.session() == 3 || step.action() instanceof Action.Sleep)));
+
+    assertThat(cause.title()).endsWith("suspended in commit and background work");
+  }
+
   /** The race needs the timer during the suspension at "commit". */
   @Test
   void suspensionThatOnlyHoldsATimerIsReplacedByASleep() throws Exception {

@@ -10,6 +10,7 @@ import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.schedule.SingleSuspension;
+import isofarm.shrinker.schedule.Unit;
 import java.util.List;
 
 /**
@@ -30,8 +31,13 @@ final class SuspensionIsolation {
   static boolean isolateSuspension(Reduction reduction) throws InterruptedException {
     Recording current = reduction.getCurrent();
     List<Suspension> suspensions = PreemptionPasses.listSuspensions(reduction);
+    // An empty transaction that the failure needs only takes time, as a sleep does.
+    List<Unit> empty =
+        reduction.listRoots().stream()
+            .filter(root -> root.kind() == Unit.Kind.TRANSACTION && root.children().isEmpty())
+            .toList();
     // A background thread starts its own timer, but can race with a second one.
-    if (!current.schedule().hasAction(Action.Sleep.class::isInstance)
+    if ((empty.isEmpty() && !current.schedule().hasAction(Action.Sleep.class::isInstance))
         || (suspensions.size() == 1
             && reduction.getRate() == 1
             && (suspensions.get(0).preempt().background()
@@ -40,11 +46,23 @@ final class SuspensionIsolation {
     }
     List<Schedule> candidates =
         SingleSuspension.listByRelevance(current, MAX_CANDIDATE_COUNT).stream()
-            .map(single -> FaultEdits.mergeSleeps(moveTimer(single.createSchedule(true, 0))))
+            .map(single -> FaultEdits.mergeSleeps(moveTimer(removeEmpty(single, empty))))
             .toList();
     return reduction.getRate() < 1
         ? reduction.adoptReliableCandidate(candidates, Precision.REDUCTION)
         : adoptFirstVariant(reduction, candidates);
+  }
+
+  /** Keeps the transaction of the suspended statement. */
+  private static Schedule removeEmpty(SingleSuspension single, List<Unit> empty) {
+    Schedule original = single.recording().schedule();
+    Schedule isolated = single.createSchedule(true, 0);
+    ScheduleEditor editor = new ScheduleEditor(isolated);
+    empty.stream()
+        .filter(unit -> !unit.stepIndexes().contains(single.kept().originIndex()))
+        .flatMapToInt(unit -> unit.stepIndexes().intStream())
+        .forEach(index -> editor.removeStep(isolated.findIndex(original.getId(index))));
+    return editor.buildSchedule();
   }
 
   private static boolean adoptFirstVariant(Reduction reduction, List<Schedule> candidates)

@@ -29,6 +29,7 @@ public final class Neighborhood {
   private final Long2IntOpenHashMap memberCounts = new Long2IntOpenHashMap();
 
   private int salt;
+  private boolean keepsLocations;
 
   /** Returns whether replays of {@code schedule} itself would all be one execution. */
   public static boolean hasMembers(Schedule schedule) {
@@ -38,6 +39,10 @@ public final class Neighborhood {
   /** Gives later members other seeds than those of an earlier job with another salt. */
   void setSalt(int newSalt) {
     salt = newSalt;
+  }
+
+  void setKeepsLocations(boolean keeps) {
+    keepsLocations = keeps;
   }
 
   /** Returns the schedule of the replay that follows {@code earlierCount} of its request. */
@@ -62,6 +67,7 @@ public final class Neighborhood {
     Neighborhood copy = new Neighborhood();
     copy.memberCounts.putAll(memberCounts);
     copy.salt = salt;
+    copy.keepsLocations = keepsLocations;
     return copy;
   }
 
@@ -75,7 +81,7 @@ public final class Neighborhood {
             ? SandboxSteps.varyStartSeed(SandboxSteps.getStartSeed(stored.seed()), number)
             : SandboxSteps.getStartSeed(stored.seed());
     // Another build has other locations. Every second member uses the most similar one there.
-    int rank = number % 2 == 1 ? 0 : 1 + number / 2;
+    int rank = keepsLocations || number % 2 == 1 ? 0 : 1 + number / 2;
     return schedule.withSteps(
         SandboxSteps.replaceSeed(
             schedule.hasPreemption()

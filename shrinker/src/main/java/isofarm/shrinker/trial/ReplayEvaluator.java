@@ -172,6 +172,14 @@ public final class ReplayEvaluator {
     neighborhood.setSalt(effort);
   }
 
+  /**
+   * Keeps a preemption that is not reached from moving to a similar location. After the removal of
+   * its step, that would lie in another statement, and could be the window of another bug.
+   */
+  public void setKeepsLocations(boolean keeps) {
+    neighborhood.setKeepsLocations(keeps);
+  }
+
   /** Makes fresh replays skip quiet periods, as accelerated ones do. They then support no claim. */
   public void setSkipsQuietPeriods(boolean skips) {
     skipsQuietPeriods = skips;
