@@ -38,10 +38,11 @@ The figures are the shares of each case's window in which the other fails. Windo
 | A background thread is tried at its 16 most similar points. | With its own point alone, two bugs of one job merge whenever both points lie in the inner window. | yes |
 | At a plain access of the same call, any failure counts. | Four cases of `race-9` with different crashes got one group instead of three. | yes |
 
-Three details decided whether a normal form fails at all.
+Four details decided whether a normal form fails at all.
 
 - A suspension lasts about a second, and a held call can last ten. The overlap is first narrowed to the part of the sleep in which the timer fires.
 - A timer can fire during a statement by chance. The last 20 ms of the preceding sleep therefore move into the suspension.
+- A statement can run in a thread that has never read a socket, as in a pool. The first version tried only client threads, and merged 1 of 11 pairs of an engine whose threads were classed otherwise. All threads of the step now count.
 - Raced statements reach the target in any order, so the later one is also tried as the suspended one. Two cases of `race-6` had no window without that.
 
 ## Rules for faults
@@ -70,6 +71,7 @@ All pairs were compared, and groups are the connected cases. The filter on keys 
 | A short campaign with other bugs, mostly held-out ones. It led to two corrections. | 7 | 17 | 10 | 0 |
 | The JVM engine, mostly from builds with one bug, compared on the build with all. Not tuned. | 8 | 22 | 10 | 1 |
 | The durable stand-in with kills and power loss. Not tuned. | 6 causes | 7 | 7 | 0 |
+| The race cases of another C++ engine, on the C shim library. They led to the rule for pools. | 5 | 12 | 6 | 0 |
 
 The JVM's mixed group has a case of the early timestamp whose schedule, on the build with all bugs, also fails through the unlocked validation.
 

@@ -17,8 +17,20 @@ import java.util.stream.Stream;
  * A schedule in which one suspension can be moved to any point of its step.
  *
  * @param ownPoint where the case itself suspends that thread, or {@link Overlaps#UNKNOWN_POINT}
+ * @param stopsStatement whether the step is a statement that waits for the thread. That thread need
+ *     not be the client's, since a target can pass its statements to a pool
  */
-record Form(Schedule schedule, Suspension suspension, Preempt ownPoint) {
+record Form(Schedule schedule, Suspension suspension, Preempt ownPoint, boolean stopsStatement) {
+  /** Returns {@code schedule} with all of its overlaps, of which {@code suspension} can move. */
+  static Form forOwnSuspension(Schedule schedule, Suspension suspension) {
+    int index = suspension.originIndex();
+    return new Form(
+        schedule,
+        suspension,
+        suspension.preempt(),
+        index >= 0 && schedule.getStep(index).isRequest() && schedule.getStep(index).isBlocked());
+  }
+
   boolean hasOwnPoint() {
     return !ownPoint.equals(Overlaps.UNKNOWN_POINT);
   }
@@ -48,16 +60,14 @@ record Form(Schedule schedule, Suspension suspension, Preempt ownPoint) {
 
   /** Returns whether the suspended thread runs a timer's or a task's work. */
   boolean suspendsBackgroundWork() {
-    return ownPoint.background()
-        || suspension.originIndex() < 0
-        || schedule.getStep(suspension.originIndex()).hasVerb(Verb.MAINTAIN);
+    return !stopsStatement || schedule.getStep(suspension.originIndex()).hasVerb(Verb.MAINTAIN);
   }
 
   /**
    * Returns the number of suspended statements, which is 0 if a background thread has the window.
    */
   int countSuspendedStatements() {
-    return ownPoint.background() ? 0 : Suspension.listSuspensions(schedule.getSteps()).size();
+    return stopsStatement ? Suspension.listSuspensions(schedule.getSteps()).size() : 0;
   }
 
   /** Returns the names of the faults that start after the suspension. */

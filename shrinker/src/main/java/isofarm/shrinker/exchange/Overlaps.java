@@ -147,10 +147,10 @@ final class Overlaps {
         Suspension.listSuspensions(schedule.getSteps()).stream()
             .filter(each -> each.originIndex() == index)
             .map(Suspension::preempt)
-            .filter(preempt -> !preempt.background() && !preempt.isMissed())
+            .filter(preempt -> !preempt.isMissed())
             .reduce((first, second) -> second)
             .orElse(UNKNOWN_POINT);
-    return new Form(edited, Suspension.listSuspensions(edited.getSteps()).get(0), ownPoint);
+    return new Form(edited, Suspension.listSuspensions(edited.getSteps()).get(0), ownPoint, true);
   }
 
   /** Returns the last step before the reply. One that arrived precedes the kill of its node. */

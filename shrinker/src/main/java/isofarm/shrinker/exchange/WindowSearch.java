@@ -65,9 +65,9 @@ record WindowSearch(CaseReplayer replayer) {
     List<Form> forms =
         Suspension.listSuspensions(schedule.getSteps()).stream()
             .filter(each -> !each.preempt().isMissed())
-            .map(each -> new Form(schedule, each, each.preempt()))
+            .map(each -> Form.forOwnSuspension(schedule, each))
             .toList();
-    List<Form> background = forms.stream().filter(form -> form.ownPoint().background()).toList();
+    List<Form> background = forms.stream().filter(form -> !form.stopsStatement()).toList();
     return forms.size() > MAX_SUSPENSION_COUNT
         ? List.of()
         : background.isEmpty() ? forms : background;
@@ -88,14 +88,11 @@ record WindowSearch(CaseReplayer replayer) {
     List<Run> surveys = replayer.runSchedules(forms.stream().map(Form::createSurvey).toList());
     List<List<Preempt>> points = new ArrayList<>();
     for (Form form : forms) {
-      List<Preempt> ofThread =
-          surveys.get(points.size()).replay().locations().stream()
-              .filter(point -> point.background() == form.ownPoint().background())
-              .toList();
+      List<Preempt> reached = surveys.get(points.size()).replay().locations();
       points.add(
           Stream.concat(
                   Stream.of(form.ownPoint()).filter(unused -> form.hasOwnPoint()),
-                  selector.apply(ofThread).stream())
+                  selector.apply(reached).stream())
               .toList());
     }
     return points;

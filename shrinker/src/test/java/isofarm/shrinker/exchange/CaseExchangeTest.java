@@ -124,6 +124,17 @@ class CaseExchangeTest {
   }
 
   @Test
+  void threadOfAPoolCountsAsItsStatement() throws Exception {
+    Preempt pooled = new Preempt(1, "atomic:5", 1, true, createPoint(5).stack());
+    Case stored = createOverlap(pooled, WRITER, new Action.ResumeThread(1), List.of());
+    PointBuild build = new PointBuild(createRace(4, 9, IS_WRITE));
+    build.usesPool = true;
+    Case held =
+        createOverlap(new Action.HoldSync(1, 0, 1), WRITER, new Action.ReleaseDisk(1), List.of());
+    assertThat(CaseExchange.compareCases(stored, held, build).outcome()).isEqualTo(SAME_BUG);
+  }
+
+  @Test
   void needlessSleepSeparatesNoCases() throws Exception {
     assertOutcome(
         createRace(4, 9, IS_WRITE),

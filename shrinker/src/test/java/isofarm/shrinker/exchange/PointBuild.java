@@ -29,6 +29,9 @@ final class PointBuild implements Replayer {
   private final Predicate<List<Step>> hasFailure;
   int replayCount;
 
+  /** Whether the points are in a thread that has never served a client. */
+  boolean usesPool;
+
   PointBuild(Predicate<List<Step>> hasFailure) {
     this.hasFailure = hasFailure;
   }
@@ -94,6 +97,7 @@ final class PointBuild implements Replayer {
         replay.withLocations(
             IntStream.range(0, isSurvey ? POINT_COUNT : 0)
                 .mapToObj(PointBuild::createPoint)
+                .map(each -> new Preempt(1, each.location(), 1, usesPool, each.stack()))
                 .toList()));
   }
 
