@@ -19,5 +19,17 @@ of its replays, and the whole history in 2 to 10%, so no removal could be decide
   are below 5%, so that bugs with a threshold or particular keys keep their plain cases. The block is about twice as long as the history for each unit of effort.
 - **Gain.** A finding of 7,255 operations became a confirmed case of 4 in 28 s, and the default campaign published one (single runs). Three findings of that campaign stayed unreduced, and
   its drain still reached the timeout.
-- **Failed.** The same block for a sandboxed finding had no hit in 2,000 repetitions, and two sandboxed replays could not differ anyway. Such findings remain open.
+- **Failed.** The same block for a sandboxed finding had no hit in 2,000 repetitions, and two sandboxed replays could not differ anyway. The next section has the reason.
 - **Test.** `RareChanceTest`.
+
+## A sighting of a sandboxed run
+
+- **Cause.** Statements take almost no virtual time, so 2,000 repetitions never reached the millisecond in which the bug is active. The finding had reached it through the sleeps of earlier scenarios.
+  Its whole history fails exactly, but every removal of a sleep or a statement moves the phase.
+- **Fix.** `RepeatedSlice` runs a sandboxed block twice: as it is, and with a sleep of 7 ms in each repetition. It continues if the two counts differ, as for a native block. A finding with
+  preemptions gets this step before its whole history is reduced.
+- **Rejected.** One sleep of the right length before the slice would be a shorter case. It was not built, because any change of the build moves the phase, and the case would then look fixed.
+- **Gain.** A finding of 10,078 steps had no case after 60 s. It now has a confirmed case of 4 operations after 29 s, which also fails under 4 of 4 other seeds. The two blocks had 0 and 7 hits in 1,000
+  repetitions. Both are single runs on two loaded cores.
+- **Cost.** A finding with preemptions of which no slice fails takes two more replays of 1,000 repetitions. They took 5 s on a Python target.
+- **Test.** `RareChanceTest.longSandboxedFindingBecomesARepeatedCase`.

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
+import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action.Preempt;
+import isofarm.history.step.Action.Seed;
+import isofarm.history.step.Action.Sleep;
+import isofarm.history.step.Reply;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
@@ -19,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long native findings in which a thread lost a race by chance. */
 class BackgroundConversionTest {
@@ -132,6 +137,52 @@ class BackgroundConversionTest {
 
     assertThat(shrinker.reduceFinding(finding.counterexample(), 2)).isEmpty();
     assertThat(longReplayCount).hasValueLessThan(30);
+  }
+
+  @Test
+  void transactionThatSpansALongTimerGetsASleepAndNoSuspension() throws Exception {
+    String parked =
+        Scripts.LOST_UPDATE.replace("1 PUT", Scripts.createFiller("key", 2_000) + "1 PUT");
+    Shrinker shrinker =
+        createShrinker(
+            steps ->
+                steps.stream()
+                    .anyMatch(
+                        step -> step.action() instanceof Sleep sleep && sleep.millis() > 10_000));
+
+    List<Step> reduced =
+        shrinker
+            .reduceFinding(build.recordFinding(parked).counterexample(), 0)
+            .orElseThrow()
+            .counterexample()
+            .steps();
+
+    assertThat(SandboxSteps.findSeed(reduced)).isPresent();
+    assertThat(listLocations(reduced)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("native-race-beyond-slice")
+  void raceThatNeedsTwoSuspensionsIsConverted() throws Exception {
+    assertThat(findReducedLocations(createShrinker(steps -> listLocations(steps).size() == 2)))
+        .isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("seeded-race-has-no-suspension")
+  void sandboxedFindingOfOneSeedGetsASuspension() throws Exception {
+    List<Step> steps =
+        new ArrayList<>(Scripts.parseScript(Scripts.LOST_UPDATE, build.getIsolation()));
+    steps.add(0, new Step(0, new Seed(7), Reply.OK, 0));
+    List<Step> history = build.recordSteps(steps);
+    Shrinker shrinker =
+        createShrinker(isSuspendedAt(3).or(each -> SandboxSteps.findSeed(each).orElse(0) == 7));
+
+    assertThat(
+            shrinker.reduceFinding(
+                new Counterexample(history, build.findAnomalies(history).get(0)), 1))
+        .hasValueSatisfying(
+            reduced -> assertThat(listLocations(reduced.counterexample().steps())).isNotEmpty());
   }
 
   @Test

@@ -46,8 +46,8 @@ public final class BackgroundConversion {
   /** The windows of a slice grow with its length, and so does each replay. */
   private static final int MAX_STEP_COUNT = 400;
 
-  /** The search with witnesses gets this part of each limit, since they can hide the failure. */
-  private static final int WITNESS_LIMIT_DIVISOR = 3;
+  /** The searches without a suspension and with witnesses each get this part of the limits. */
+  private static final int SHORT_SEARCH_DIVISOR = 3;
 
   /** The orders of a slice's raced statements in which their overlaps are tried. */
   private static final int ORDER_COUNT = 8;
@@ -85,36 +85,55 @@ public final class BackgroundConversion {
     if (!isConvertible(context, finding)) {
       return Optional.empty();
     }
-    Replayer replayer = context.evaluator().getReplayer();
-    try (SerialControl control = new SerialControl(context.model(), finding, replayer)) {
-      // With fewer slots, the control would take the time of the search.
-      return replayer.countIdleSlots() < MIN_IDLE_SLOT_COUNT && control.awaitFailure()
-          ? Optional.empty()
-          : new Attempt(context, finding, control).findHit();
-    }
+    return new Attempt(context, finding).findHit();
   }
 
   /** The search for one finding. */
   private final class Attempt {
     private final SearchContext context;
     private final Recording finding;
-    private final SerialControl control;
     private final ProofSlice proof;
+    private final Schedule narrow;
+
+    /** Null while the search tries no suspension. */
+    private @Nullable SerialControl control;
+
     private @Nullable Recording waivedHit;
 
-    Attempt(SearchContext context, Recording finding, SerialControl control) {
+    Attempt(SearchContext context, Recording finding) {
       this.context = context;
       this.finding = finding;
-      this.control = control;
       proof = new ProofSlice(finding);
+      narrow = proof.createSlice(Reads.CITED);
     }
 
+    /** A bug that needs only a timer or background work must not get the case of a race. */
     Optional<Recording> findHit() throws InterruptedException {
-      Schedule narrow = proof.createSlice(Reads.CITED);
+      List<RaceWindow> serial =
+          BackgroundWindows.listElapsedTimeWindows(finding.schedule(), narrow);
+      serial.addAll(listWindows(context, proof, narrow, 1));
+      serial.removeIf(window -> window.schedule().hasPreemption());
+      Optional<Recording> hit = searchWindows(serial, SHORT_SEARCH_DIVISOR);
+      if (hit.isPresent()) {
+        return hit;
+      }
+      Replayer replayer = context.evaluator().getReplayer();
+      try (SerialControl started = new SerialControl(context.model(), finding, replayer)) {
+        control = started;
+        // With fewer slots, the control would take the time of the search.
+        hit =
+            replayer.countIdleSlots() < MIN_IDLE_SLOT_COUNT && started.awaitFailure()
+                ? hit
+                : findSuspension();
+      }
+      return hit.or(() -> Optional.ofNullable(waivedHit));
+    }
+
+    private Optional<Recording> findSuspension() throws InterruptedException {
       Schedule witnessed = proof.createSlice(Reads.WITNESSES);
       if (witnessed.countSteps() > narrow.countSteps()) {
         Optional<Recording> hit =
-            searchWindows(listWindows(context, proof, witnessed, 1), WITNESS_LIMIT_DIVISOR);
+            searchWindows(listWindows(context, proof, witnessed, 1), SHORT_SEARCH_DIVISOR);
         if (hit.isPresent()) {
           return hit;
         }
@@ -130,7 +149,7 @@ public final class BackgroundConversion {
                   context, proof, proof.createSlice(Reads.UNCACHED)),
               STALE_READ_WEIGHT));
       windows.addAll(listWindows(context, proof, wide, WIDE_SLICE_FACTOR));
-      return searchWindows(windows, 1).or(() -> Optional.ofNullable(waivedHit));
+      return searchWindows(windows, 1);
     }
 
     /** Returns the first hit that no waived build has. */
@@ -140,7 +159,7 @@ public final class BackgroundConversion {
       long endNanos = clock.getAsLong() + timeLimit.toNanos() / limitDivisor;
       IntPredicate hasBudget =
           replayCount ->
-              !control.hasFailed()
+              (control == null || !control.hasFailed())
                   && replayCount < MAX_REPLAY_COUNT / limitDivisor
                   && (clock.getAsLong() - endNanos < 0
                       || (waivedHit != null
@@ -149,7 +168,7 @@ public final class BackgroundConversion {
           new SuspensionSearch(
               context, new ObservationMatcher(context.model(), finding, proof), windows, hasBudget);
       for (Optional<Recording> hit = search.findNextHit();
-          hit.isPresent() && !control.awaitFailure();
+          hit.isPresent() && (control == null || !control.awaitFailure());
           hit = search.findNextHit()) {
         if (context.passesOnBaseline(hit.get())) {
           Oracle own = new FailureMatcher(context.model(), hit.get(), Criterion.OWN_PROOF);
@@ -173,7 +192,8 @@ public final class BackgroundConversion {
     Schedule history = proof.getHistory();
     List<RaceWindow> overlapping = new ArrayList<>();
     for (Schedule order : listOrders(history, slice)) {
-      Overlap.listOverlaps(history, order)
+      Overlap.listOverlaps(history, order).stream()
+          .flatMap(Overlap::streamPrefixes)
           .forEach(each -> overlapping.add(RaceConversion.createWindow(order, each)));
     }
     if (context.effort() > 0) {

@@ -46,6 +46,11 @@ final class BackgroundWindows {
   /** Fires every timer of up to a second, and is shorter than a suspension. */
   private static final int INNER_SLEEP_MILLIS = 1_100;
 
+  /** These span the lengths of native runs. The longest can expire an open transaction. */
+  private static final List<Integer> GAP_SLEEP_MILLIS = List.of(12_000, 40_000, 150_000);
+
+  private static final int MIN_GAP_STEP_COUNT = 5_000;
+
   private static final int NO_STEP = -1;
 
   /** Steps that start background work. The last one, the trigger, can have a preemption. */
@@ -128,6 +133,25 @@ final class BackgroundWindows {
       }
     }
     return builder.windows;
+  }
+
+  /** Returns the windows that sleep wherever much of {@code history} lay between two steps. */
+  static List<RaceWindow> listElapsedTimeWindows(Schedule history, Schedule slice) {
+    int[] indexes =
+        IntStream.range(0, slice.countSteps())
+            .map(index -> history.findIndex(slice.getId(index)))
+            .toArray();
+    List<RaceWindow> windows = new ArrayList<>();
+    for (int millis : GAP_SLEEP_MILLIS) {
+      ScheduleEditor editor = RaceWindow.createEditor(slice);
+      Step sleep = ScheduleEditor.createStep(0, new Action.Sleep(millis));
+      IntStream.range(1, indexes.length)
+          .filter(index -> indexes[index - 1] >= 0)
+          .filter(index -> indexes[index] - indexes[index - 1] >= MIN_GAP_STEP_COUNT)
+          .forEach(index -> editor.insertAfter(index - 1, sleep));
+      windows.add(new RaceWindow(editor.buildSchedule(), SERIAL_WEIGHT));
+    }
+    return windows;
   }
 
   /** Returns the windows in which a statement overlaps others, and background work too. */

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A statement of a slice, and the last step that was released before its reply. */
 record Overlap(int index, int endIndex) {
@@ -38,6 +39,12 @@ record Overlap(int index, int endIndex) {
         Comparator.comparing((Overlap each) -> !slice.getStep(each.index).hasVerb(Verb.COMMIT))
             .thenComparingInt(each -> each.index - each.endIndex));
     return overlaps;
+  }
+
+  /** Returns this overlap with each of its ends, since a reply can come long after its effects. */
+  Stream<Overlap> streamPrefixes() {
+    return IntStream.range(0, endIndex - index)
+        .mapToObj(count -> new Overlap(index, endIndex - count));
   }
 
   /** In a block, only the outer statement overlaps others, and it spans the whole race. */

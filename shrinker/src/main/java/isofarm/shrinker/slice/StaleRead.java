@@ -7,6 +7,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.Transactions;
 import isofarm.history.step.Verb;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
@@ -48,26 +49,32 @@ record StaleRead(
   static Optional<StaleRead> findStaleRead(
       Observation read, Transaction reader, List<Transaction> writers) {
     String value = read.value();
-    int readIndex =
-        listWrites(reader, read.key()).stream()
-            .filter(StaleRead::isAppend)
-            .mapToInt(Statement::stepIndex)
-            .reduce(reader.operations().get(read.operation()).stepIndex(), Math::min);
+    int citedIndex = reader.operations().get(read.operation()).stepIndex();
+    List<Statement> appends =
+        new ArrayList<>(
+            listWrites(reader, read.key()).stream()
+                .filter(each -> isAppend(each) && each.stepIndex() < citedIndex)
+                .toList());
     int earlierCount = (int) writers.stream().filter(each -> each.endIndex() < reader.id()).count();
     for (int position = earlierCount - 1; position >= 0; position--) {
       List<Statement> writes = listWrites(writers.get(position), read.key());
       Request last = writes.get(writes.size() - 1).request();
       if (last.verb().carriesValue()
           ? value == null || !value.contains(last.second())
-          : value != null && position == earlierCount - 1) {
+          : value != null && (appends.isEmpty() || value.length() > sumLengths(appends))) {
+        int readIndex = appends.isEmpty() ? citedIndex : appends.get(0).stepIndex();
         return Optional.of(
             new StaleRead(read.key(), value, readIndex, writers.get(position), last));
       } else if (!writes.stream().allMatch(StaleRead::isAppend)) {
         break;
       }
-      readIndex = writes.get(0).stepIndex();
+      appends.addAll(0, writes);
     }
     return Optional.empty();
+  }
+
+  private static int sumLengths(List<Statement> appends) {
+    return appends.stream().mapToInt(each -> each.request().second().length()).sum();
   }
 
   private static boolean isAppend(Statement statement) {
