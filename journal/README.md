@@ -88,6 +88,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [replication-storage-faults](replication-storage-faults.md): Corrupt and full disks
 - [replication-transport](replication-transport.md): One peer transport instead of the gRPC transport of Ratis
 - [report-on-real-campaigns](report-on-real-campaigns.md): What real campaigns showed about the report
+- [retest-speed](retest-speed.md): Making a retest and a comparison fast
 - [run-start-time](run-start-time.md): The fixed cost of `run`
 - [sample-admission](sample-admission.md): Which sightings of a flood are stored
 - [sandbox-adapter](sandbox-adapter.md): Running campaigns in the sandbox
