@@ -6,6 +6,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 ## Design decisions
 
 - [alternative-settings](alternative-settings.md): Alternative settings
+- [background-conversion](background-conversion.md): Giving a case to native findings that seldom replay
 - [baseline](baseline.md): Baseline
 - [batches](batches.md): Batches
 - [bundle-transfer](bundle-transfer.md): Spreading a bundle without the leader
