@@ -12,8 +12,14 @@ import isofarm.history.step.Action;
 import isofarm.history.step.Step;
 import isofarm.shrinker.cause.CauseClassifier;
 import isofarm.shrinker.schedule.FaultEdits;
+import isofarm.shrinker.schedule.Recording;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.statistics.SequentialTest;
+import isofarm.shrinker.trial.FailureMatcher;
+import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.ReplayCost;
+import isofarm.shrinker.trial.ReplayEvaluator;
+import isofarm.shrinker.trial.Trial;
 import isofarm.standin.engine.Bug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -91,6 +97,26 @@ class SpeculationTest {
     // Each of the two modes has a first replay, beside which four others may start.
     assertThat((long) result.slots().getSubmittedCount())
         .isLessThanOrEqualTo(result.cost().replayCount() + 8);
+  }
+
+  @Test
+  void manyRepetitionsOfAFastReplayRunSideBySide() throws Exception {
+    InMemoryBuild build = InMemoryBuild.withBugs(Bug.LOST_UPDATE);
+    Recording recording =
+        Recording.fromCounterexample(build.recordFinding(LOST_UPDATE).counterexample());
+    Duration replayTime = Duration.ofMillis(10);
+    SimulatedSlots slots = new SimulatedSlots(build.withoutBugs(), 100, unused -> replayTime);
+    Trial trial =
+        new Trial(
+            recording.schedule(),
+            new FailureMatcher(build.getModel(), recording, Criterion.SIGNATURE),
+            SequentialTest.forAbsence(0.01, 0.05),
+            2);
+
+    assertThat(new ReplayEvaluator(slots).runTrial(trial, ReplayMode.ACCELERATED)).isEmpty();
+
+    assertThat(slots.getSubmittedCount()).isEqualTo(trial.getCounts().runs()).isEqualTo(299);
+    assertThat(slots.getElapsedTime()).isLessThan(replayTime.multipliedBy(30));
   }
 
   @Test

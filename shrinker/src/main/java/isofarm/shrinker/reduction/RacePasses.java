@@ -15,8 +15,10 @@ import isofarm.shrinker.trial.Trial;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -132,12 +134,12 @@ public final class RacePasses {
       throws InterruptedException {
     Oracle oracle = new FailureMatcher(context.model(), reference, Criterion.SIGNATURE);
     LongSet hashes = new LongOpenHashSet();
-    Stream<Trial> trials =
-        schedules
-            .filter(schedule -> hashes.add(schedule.hashActions()))
-            .map(schedule -> new Trial(schedule, oracle, test, 1));
+    List<Schedule> distinct =
+        schedules.filter(schedule -> hashes.add(schedule.hashActions())).toList();
+    Supplier<Iterator<Trial>> createTrials =
+        () -> distinct.stream().map(schedule -> new Trial(schedule, oracle, test, 1)).iterator();
     return context
-        .searchTrials(trials.iterator(), ReplayMode.ACCELERATED)
+        .searchTrials(createTrials.get(), createTrials, ReplayMode.ACCELERATED)
         .flatMap(Trial::findAcceptedHit);
   }
 }

@@ -57,6 +57,11 @@ public final class ReplayEvaluator {
 
   private static final int MINIMUM_PREFETCH_WIDTH = 4;
 
+  /** Repetitions that take this long together are worth other slots, however fast each one is. */
+  private static final Duration MINIMUM_REPETITION_TIME = Duration.ofMillis(200);
+
+  private static final int FAST_REPETITION_WIDTH = 32;
+
   /** By mode, how long the caller waited for each of the latest replays. */
   private final Map<ReplayMode, Deque<Long>> waitNanos = new EnumMap<>(ReplayMode.class);
 
@@ -554,7 +559,19 @@ public final class ReplayEvaluator {
 
     /** Starts the further replays of the latest trial, and then those of the forecast. */
     private void prefetchReplays(Schedule schedule) throws InterruptedException {
-      int width = computePrefetchWidth(schedule, mode) + 1 - owners.size();
+      Trial trial = latestTrial;
+      int count =
+          trial == null
+              ? 0
+              : Math.max(
+                  minimumRepetitionCount,
+                  trial.countLikelyRuns() - Collections.frequency(owners.values(), trial));
+      int repetitionWidth =
+          count * computeMeanWaitNanos(mode) >= MINIMUM_REPETITION_TIME.toNanos()
+              ? Math.min(FAST_REPETITION_WIDTH, replayer.countIdleSlots())
+              : 0;
+      int width =
+          Math.max(computePrefetchWidth(schedule, mode), repetitionWidth) + 1 - owners.size();
       if (width <= 0) {
         return;
       }
@@ -563,12 +580,7 @@ public final class ReplayEvaluator {
               forecasts.isEmpty()
                   ? List.of()
                   : forecasts.element().listExpected(width, ReplayEvaluator.this::copyForDryRun));
-      Trial trial = latestTrial;
       if (trial != null) {
-        int count =
-            Math.max(
-                minimumRepetitionCount,
-                trial.countLikelyRuns() - Collections.frequency(owners.values(), trial));
         List<Request> repetitions =
             neighborhood
                 .peekRepetitions(trial.getSchedule(), trial.getScope(), Math.min(width, count))

@@ -8,6 +8,7 @@ import isofarm.history.step.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -123,9 +124,9 @@ final class ReplayQueue {
     return isSpread(latestReusesInstance) ? 1 + helperCount : 1;
   }
 
-  /** Returns how many speculative replays like the latest one can run on other slots. */
+  /** Returns how many speculative replays can run on other slots. */
   synchronized int countIdleSlots() {
-    return Math.min(idleCount, getParallelism() - 1);
+    return Math.min(idleCount, helperCount);
   }
 
   /**
@@ -175,13 +176,15 @@ final class ReplayQueue {
         entries.values().stream()
             .filter(entry -> !isRequired(entry) && postNanosById.containsKey(entry.id()))
             .count();
+    boolean spreadsAll = isSpread(/* reusesInstance= */ true) || hasLongBacklog();
     List<Entry> added =
         Stream.concat(
                 streamWaitingEntries().filter(this::isRequired).skip(isLocalSlotIdle ? 1 : 0),
                 streamWaitingEntries()
                     .filter(entry -> !isRequired(entry))
                     .limit(Math.max(0, idleCount - speculativeCount)))
-            .filter(entry -> !localOnlyIds.contains(entry.id()) && isSpread(entry.reusesInstance()))
+            .filter(entry -> !localOnlyIds.contains(entry.id()))
+            .filter(entry -> spreadsAll || !entry.reusesInstance() || !isRequired(entry))
             .limit(Math.max(0, POSTED_PER_HELPER * helperCount - postNanosById.size()))
             .toList();
     added.forEach(entry -> postNanosById.put(entry.id(), clock.getNanos()));
@@ -244,6 +247,17 @@ final class ReplayQueue {
         && getDurations(entry.mode()).stream()
             .allMatch(
                 duration -> clock.hasElapsed(postNanos, duration.multipliedBy(OVERDUE_FACTOR)));
+  }
+
+  /** Many fast replays share one round trip, if slots are idle. */
+  private boolean hasLongBacklog() {
+    return idleCount > 0
+        && getDurations(ReplayMode.ACCELERATED).size() > 1
+        && getDurations(ReplayMode.ACCELERATED).stream()
+            .min(Comparator.naturalOrder())
+            .filter(
+                fastest -> fastest.multipliedBy(entries.size()).compareTo(MIN_REMOTE_DURATION) >= 0)
+            .isPresent();
   }
 
   /** One slow accelerated replay is no evidence, because it may have started an instance. */

@@ -62,6 +62,18 @@ class ReplayQueueTest implements TimeSource {
   }
 
   @Test
+  void spreadsFastReplaysOverIdleSlotsOnlyIfManyWait() {
+    queue.recordLocalDuration(ReplayMode.ACCELERATED, SLOW);
+    queue.recordLocalDuration(ReplayMode.ACCELERATED, Duration.ofMillis(10));
+    addReplays(9, ReplayMode.ACCELERATED);
+    assertThat(postReplays(20)).isEmpty();
+
+    addReplays(1, ReplayMode.ACCELERATED);
+
+    assertThat(postReplays(20)).hasSize(9);
+  }
+
+  @Test
   void spreadsSandboxedReplaysInAnyMode() {
     List<Step> schedule = List.of(new Step(0, new Action.Seed(1), Reply.OK, 0));
     var unusedFirst = queue.addReplay(schedule, ReplayMode.ACCELERATED);
