@@ -6,6 +6,10 @@
  * proposes one kind of candidate, and the {@code Reducer} repeats its passes until none gains.
  * Races and faults add passes, and no other mechanism.
  *
+ * <p>The passes are serial. A dry run of them predicts the next replays, which idle slots run in
+ * advance, so a pass must change nothing but its reduction. After a removal, {@code
+ * ParallelRemoval} tries the remaining chunks and their unions side by side.
+ *
  * <p>A candidate counts only if the same anomaly type occurs on the finding's own transactions or,
  * with faults, any anomaly on its keys. If the result fails much less often than the slice, the
  * reduction starts again with a stricter test. The result is then classified.
