@@ -36,6 +36,7 @@ The figures are the shares of each case's window in which the other fails. Windo
 | A statement's window against background work may lie in another. | `background-3` has 5 points if the memtable is empty, and 20 otherwise. A task's own window may not, since two bugs of one flush are often nested. | yes |
 | The statement with the fewest waiters is the suspended one. | A lock holder's points also fail, but belong to any bug whose thread needs that lock. | yes |
 | A background thread is tried at its 16 most similar points. | With its own point alone, two bugs of one job merge whenever both points lie in the inner window. | yes |
+| A window with over three quarters of a statement counts as none. | Three cases of another engine failed at 16 of 17 points or more, in the shim library. Cases of any two bugs would match there. | yes |
 | At a plain access of the same call, any failure counts. | Four cases of `race-9` with different crashes got one group instead of three. | yes |
 
 Four details decided whether a normal form fails at all.
@@ -72,7 +73,10 @@ All pairs were compared, and groups are the connected cases. The filter on keys 
 | The JVM engine, mostly from builds with one bug, compared on the build with all. Not tuned. | 8 | 22 | 10 | 1 |
 | The durable stand-in with kills and power loss. Not tuned. | 6 causes | 7 | 7 | 0 |
 | The race cases of another C++ engine, on the C shim library. They led to the rule for pools. | 5 | 12 | 6 | 0 |
+| Up to two of each group and bug from that engine's night on 400 cores. They led to the limit of three quarters. | 8 | 33 | 26 | 0 |
+| Badger's planted race, whose window runs through three goroutines. | 1 | 2 | 1 | 0 |
 
+Of those 26 groups, 13 are cases of two bugs that need no overlap, and most others fail only under a few seeds. The goal of 1.5 groups for each bug is missed there.
 The JVM's mixed group has a case of the early timestamp whose schedule, on the build with all bugs, also fails through the unlocked validation.
 
 For muted races, 9 cases from a stripped `-Os` build and 13 from `-O2` were compared on each of those builds and on `-O1`. The pairs of `race-1`, `race-4`, `race-8` and `background-1` matched on all
@@ -85,6 +89,7 @@ A search of all points of a background thread on another build costs up to 420.
 ## What stays apart
 
 - The two sides of one race, such as a scan and the insertion that it reads, or a flush and the compaction that waits for it.
+- One window whose other step is background work in one case, and a plain commit in the other, as with a collector that also runs after some commits. Equal windows do not prove one bug.
 - A case whose statement meets a timer by chance, without any overlap, and one with dozens of suspensions.
 - Nested windows without background work. One form of `race-2` has 3 of its 16 points, and no measure tells that from `race-1` inside `race-2`.
 - A data race with a memory error on a build with other options. Its effect depends on the heap, so the case often does not fail there.

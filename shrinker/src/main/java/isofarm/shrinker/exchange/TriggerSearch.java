@@ -50,7 +50,7 @@ record TriggerSearch(CaseReplayer replayer, TargetSpec target) {
     windows = windows.isEmpty() ? search.findRelocatedWindows(schedule) : windows;
     return windows.isEmpty()
         ? new Trigger.Unknown(
-            own.fails() ? "fails at no single suspension" : "does not fail on this build")
+            own.fails() ? "has no window of a single suspension" : "does not fail on this build")
         : new Trigger.Race(windows, search.needsBackgroundWork(windows.get(0)));
   }
 

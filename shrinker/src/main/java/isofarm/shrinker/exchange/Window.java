@@ -10,6 +10,10 @@ import java.util.stream.Stream;
 /** The points at which a suspension makes {@code form} fail, and those at which it does not. */
 record Window(Form form, List<Sample> samples) {
   private static final int MAX_PROBE_COUNT = 12;
+  private static final double MAX_FAILING_SHARE = 0.75;
+
+  /** Fewer points can all lie in a true window. */
+  private static final int MIN_SAMPLE_COUNT = 8;
 
   /** Returns {@link Integer#MAX_VALUE} if no sample fails. */
   int countWaiters() {
@@ -41,8 +45,16 @@ record Window(Form form, List<Sample> samples) {
         .toList();
   }
 
-  boolean isEmpty() {
-    return samples.stream().noneMatch(Sample::fails);
+  /**
+   * Returns whether some points fail, but not nearly all of a statement. Such a suspension only
+   * takes time, which the cases of any bug can need.
+   */
+  boolean isLocalized() {
+    long failureCount = samples.stream().filter(Sample::fails).count();
+    return failureCount > 0
+        && !(form.stopsStatement()
+            && failureCount > MAX_FAILING_SHARE * samples.size()
+            && samples.size() >= MIN_SAMPLE_COUNT);
   }
 
   boolean hasSampleAt(Preempt point) {

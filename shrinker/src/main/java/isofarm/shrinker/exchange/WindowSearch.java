@@ -107,7 +107,7 @@ record WindowSearch(CaseReplayer replayer) {
         .filter(point -> !point.isAtPlainAccess() && !Window.getKind(point).equals("after_atomic"));
   }
 
-  /** Returns the windows that are not empty. */
+  /** Returns the windows that are localized. */
   private List<Window> sampleForms(List<Form> forms, List<List<Preempt>> points)
       throws InterruptedException {
     List<Schedule> schedules = new ArrayList<>();
@@ -122,7 +122,7 @@ record WindowSearch(CaseReplayer replayer) {
           new Window(forms.get(index), listSamples(forms.get(index), runs.subList(start, end))));
       start = end;
     }
-    return windows.stream().filter(window -> !window.isEmpty()).toList();
+    return windows.stream().filter(Window::isLocalized).toList();
   }
 
   private static List<Sample> listSamples(Form form, List<Run> runs) {

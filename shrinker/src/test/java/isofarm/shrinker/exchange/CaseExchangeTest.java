@@ -135,6 +135,15 @@ class CaseExchangeTest {
   }
 
   @Test
+  void suspensionThatWorksAnywhereDecidesNothing() throws Exception {
+    assertOutcome(
+        createRace(0, PointBuild.POINT_COUNT, IS_WRITE),
+        createRaceCase(4, WRITER),
+        createRaceCase(9, WRITER),
+        UNDECIDED);
+  }
+
+  @Test
   void needlessSleepSeparatesNoCases() throws Exception {
     assertOutcome(
         createRace(4, 9, IS_WRITE),
