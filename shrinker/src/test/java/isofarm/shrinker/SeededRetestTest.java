@@ -311,13 +311,16 @@ class SeededRetestTest {
 
   @ParameterizedTest
   @CsvSource({
-    "server+0x1f server+0x80, STILL_FAILING",
-    "validate commit serve, STILL_FAILING",
-    "begin serve, ABSENT"
+    "server+0x2f server+0x80, server+0x1f server+0x80, STILL_FAILING",
+    "serve, serve, STILL_FAILING",
+    "commit serve, commit serve, STILL_FAILING",
+    "commit serve, validate commit serve, ABSENT",
+    "commit serve, serve, ABSENT",
+    "commit serve, begin serve, ABSENT"
   })
-  void raceWhoseCauseHasAnotherNameInItsWindowIsNotFixed(String stack, CaseVerdict expected)
-      throws Exception {
-    List<Action.Preempt> locations = createLocations("commit serve");
+  void failureInAnotherFunctionIsTheStoredRaceOnlyIfTheBuildLacksItsName(
+      String passingStack, String stack, CaseVerdict expected) throws Exception {
+    List<Action.Preempt> locations = createLocations(passingStack);
     Action.Preempt moved = createPreemption("atomic:moved", stack);
     locations.add(moved);
     Replayer build =

@@ -31,7 +31,7 @@ record RaceRelocation(Case stored, Replayer build, VariantSearch search) {
   Optional<Counterexample> findFailure(@Nullable Counterexample knownFailure)
       throws InterruptedException {
     List<Preempt> own = listPreemptions(stored.counterexample());
-    if (knownFailure != null && isSameRace(stored, knownFailure)) {
+    if (knownFailure != null && isSameRace(knownFailure)) {
       return Optional.of(knownFailure).filter(each -> !own.equals(listPreemptions(each)));
     }
     Schedule schedule = Recording.fromCounterexample(stored.counterexample()).schedule();
@@ -48,14 +48,32 @@ record RaceRelocation(Case stored, Replayer build, VariantSearch search) {
             variant ->
                 search
                     .findFailure(variant)
-                    .filter(each -> variant.expectsFailure(each) && isSameRace(stored, each))
+                    .filter(each -> variant.expectsFailure(each) && isSameRace(each))
                     .map(failures::add)
                     .isPresent());
     return failures.stream().findFirst();
   }
 
+  /**
+   * Returns whether {@code failure} has the stored race by the names of its suspensions alone. They
+   * may differ only if this build has lost the stored function, by inlining or stripping: a caller
+   * or a callee can have a race of its own.
+   */
+  boolean hasStoredName(Counterexample failure) {
+    List<Preempt> own = listPreemptions(stored.counterexample());
+    List<Preempt> moved = listPreemptions(failure);
+    return isSameRace(failure)
+        && IntStream.range(0, own.size())
+            .allMatch(
+                index -> {
+                  String name = PreemptionSteps.nameFunction(own.get(index));
+                  return name.equals(PreemptionSteps.nameFunction(moved.get(index)))
+                      || !search.hasListedFunction(name);
+                });
+  }
+
   /** Returns whether each suspension of {@code failure} can be in the window of the stored one. */
-  static boolean isSameRace(Case stored, Counterexample failure) {
+  private boolean isSameRace(Counterexample failure) {
     List<Preempt> own = listPreemptions(stored.counterexample());
     List<Preempt> moved = listPreemptions(failure);
     return own.size() == moved.size()

@@ -273,14 +273,13 @@ public final class Retest {
       Recording stored = Recording.fromCounterexample(storedCase.counterexample());
       VariantCheck equivalentCheck = variant -> showsOwnBug(search, variant, failure -> true);
       VariantCheck relatedCheck = variant -> showsOwnBug(search, variant, this::hasOwnCause);
-      // Inlining, stripping and a partial fix each change the function that names a cause.
+      RaceRelocation relocation = new RaceRelocation(storedCase, build, search);
       VariantCheck locationCheck =
           variant ->
               showsOwnBug(
                   search,
                   variant,
-                  failure ->
-                      RaceRelocation.isSameRace(storedCase, failure) || hasOwnCause(failure));
+                  failure -> relocation.hasStoredName(failure) || hasOwnCause(failure));
       Optional<Variant> failing =
           stored.schedule().isShort() && mayBeAbsent
               ? LocationSearch.findFailingVariant(

@@ -74,6 +74,7 @@ final class VariantSearch {
   private final IdentityHashMap<Variant, Trial> decidedTrials = new IdentityHashMap<>();
   private final Map<Action.Preempt, Action.Preempt> ownLocations = new HashMap<>();
   private final Set<Integer> unreachableIds = new HashSet<>();
+  private final Set<String> listedFunctions = new HashSet<>();
   private int hitCount;
   private boolean wasRefused;
   private @Nullable String doubt;
@@ -136,7 +137,17 @@ final class VariantSearch {
 
   /** Returns {@link Replay#locations} of one replay of {@code schedule}. */
   List<Action.Preempt> listLocations(Schedule schedule) throws InterruptedException {
-    return evaluator.runReplay(schedule, ReplayMode.FRESH).locations();
+    List<Action.Preempt> locations = evaluator.runReplay(schedule, ReplayMode.FRESH).locations();
+    locations.stream()
+        .flatMap(location -> location.stack().stream())
+        .distinct()
+        .forEach(frame -> listedFunctions.add(PreemptionSteps.nameFrame(frame)));
+    return locations;
+  }
+
+  /** Returns whether the stack of a location that has been listed contains {@code function}. */
+  boolean hasListedFunction(String function) {
+    return listedFunctions.contains(function);
   }
 
   List<Step> replaySteps(Schedule schedule) throws InterruptedException {
