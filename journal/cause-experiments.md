@@ -52,13 +52,18 @@ From their original histories, 72 findings of the night gave 55 keys before and 
 On that engine, empty transactions also took the time until a timer of 50 ms, so `SuspensionIsolation` replaces them by its sleep. A case stays without a location if the seed's scheduler alone
 interrupts the racing thread. Only a search for that suspension could name it, at up to thousands of replays. Such cases share one group, which held three bugs on 400 cores.
 
+A fourth night gave 21 groups for 13 bugs of the native engine, and 25 for the 8 bugs of the tester's engine. Three of the 21 each held one case of a second bug under the same key. In one, no step ran during
+the suspension, which now counts as a race with background work. In another, a timer met a commit by chance after a needless kill. On the tester's engine, a bug of recovery had six keys, because a task, a restart
+or a timer can each write the checkpoint that it needs. Those stay apart, since a task or a second fault is all that separates other bugs of recovery.
+
 ## What failed, and wrong guesses
 
 - **"Several seeds expose a coincidence."** They do not. Timers hardly depend on the seed, so a case that needed four rollbacks to reach a tick failed under 9 of 9. Only moving the timer helps.
-- **A short sleep instead of a suspension,** as a further removal, changed no key of the cases for which it was written. Those need the exact duration. It was removed, and they remain a known issue.
+- **A short sleep instead of a suspension,** as a further removal, changed no key of the cases for which it was written, which need the exact duration. It was removed, and then restored for the tester's
+  engine: of three cases there that named a function of the shim library, it corrects one, and a second reduction corrects two.
 - **"The first needed suspension names a case."** In six of seven cases with two, the last one was the race. Now a statement of the proof goes first, and then the last one.
 - **Keeping a reliable suspension before a restart** gave `race-6` its best title, `append_batch`, but also two titles of threads that only held a lock. No experiment told them apart, so all become raced steps if those fail too.
-- **A sleep inside the suspension of a background thread as a condition** would separate one case of `background-1` from `background-7`. It was not tried, because it changes the key of every stored race of a compaction.
+- **A sleep inside the suspension of a background thread as a condition** would separate one case of `background-1` from `background-7`, which shared a key in two of three nights. It was not tried, because it changes the key of every stored race of a compaction.
 
 ## Stored mutings
 

@@ -200,6 +200,21 @@ class NeededConditionTest {
     assertThat(cause.title()).endsWith("suspended in commit and background work");
   }
 
+  @Test
+  void suspensionThatOnlyTakesTimeBeforeAKillBecomesASleep() throws Exception {
+    Cause cause =
+        reduceSchedule(
+            Map.of(
+                0, List.of(KILL, START),
+                2, List.of(createPreemption(1, "serve"), RESUMPTION)),
+            steps ->
+                hasAction(steps, KILL)
+                    && (isSuspendedAt(steps, "serve")
+                        || steps.stream().anyMatch(step -> step.action() instanceof Action.Sleep)));
+
+    assertThat(cause.key()).endsWith("+fault:kill");
+  }
+
   /** The race needs the timer during the suspension at "commit". */
   @Test
   void suspensionThatOnlyHoldsATimerIsReplacedByASleep() throws Exception {

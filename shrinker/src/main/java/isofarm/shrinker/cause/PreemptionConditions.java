@@ -56,11 +56,13 @@ final class PreemptionConditions {
    */
   static boolean overlapsBackgroundWork(Schedule reduced, Suspension suspension) {
     List<Step> steps = reduced.getSteps();
+    // Without a step during the suspension, only another thread's own work can overlap it.
     return !suspension.preempt().background()
-        && IntStream.range(suspension.index(), suspension.endIndex())
-            .filter(index -> !endsSuspension(steps, suspension, index))
-            .mapToObj(steps::get)
-            .anyMatch(VolumeFiller::startsBackgroundWork);
+        && (suspension.endIndex() == suspension.index() + 1
+            || IntStream.range(suspension.index(), suspension.endIndex())
+                .filter(index -> !endsSuspension(steps, suspension, index))
+                .mapToObj(steps::get)
+                .anyMatch(VolumeFiller::startsBackgroundWork));
   }
 
   /** A sleep can be needed only because a suspension then times out during a later statement. */

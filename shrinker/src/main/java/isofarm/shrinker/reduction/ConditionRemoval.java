@@ -7,6 +7,7 @@ import isofarm.history.step.Step;
 import isofarm.shrinker.schedule.BlockedSteps;
 import isofarm.shrinker.schedule.Rewrites;
 import isofarm.shrinker.schedule.Schedule;
+import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.schedule.Unit;
 import isofarm.shrinker.schedule.UnitTree;
 import isofarm.shrinker.schedule.WeakerFaults;
@@ -31,6 +32,8 @@ public final class ConditionRemoval {
 
   /** For one in which the seed decides a race. Accepts at a hit, and rejects after seven misses. */
   private static final SequentialTest INTERMITTENT_TEST = SequentialTest.forAbsence(0.4, 0.03);
+
+  private static final int SLEEP_MILLIS = 20;
 
   private ConditionRemoval() {}
 
@@ -95,6 +98,7 @@ public final class ConditionRemoval {
       for (Unit preemption : preemptions) {
         removals.add(schedule.removeUnits(List.of(preemption)));
         removals.add(BlockedSteps.releaseAtEnd(schedule, preemption, /* isRaced= */ false));
+        removals.add(replaceBySleep(schedule, preemption));
       }
     }
     if (!faults.isEmpty() && schedule.getSteps().stream().anyMatch(Step::raced)) {
@@ -106,6 +110,15 @@ public final class ConditionRemoval {
           fault -> removals.addAll(WeakerFaults.listReplacements(schedule, fault, target)));
     }
     return removals;
+  }
+
+  /** A suspension can serve only to let the time pass until a timer fires. */
+  private static Schedule replaceBySleep(Schedule schedule, Unit preemption) {
+    return new ScheduleEditor(schedule)
+        .removeSteps(preemption.stepIndexes())
+        .insertAfter(
+            preemption.getLastIndex(), ScheduleEditor.createStep(0, new Action.Sleep(SLEEP_MILLIS)))
+        .buildSchedule();
   }
 
   /** Before a restart, a held disk or a suspension can serve only to make two commits overlap. */

@@ -42,6 +42,18 @@ class PreemptionConditionsTest {
         .isFalse();
   }
 
+  @Test
+  void suspensionWithoutAStepInsideOverlapsBackgroundWork() {
+    assertThat(
+            overlapsBackgroundWork(
+                List.of(
+                    new Step(1, Request.COMMIT, Reply.OK, 2),
+                    new Step(
+                        0, new Action.Preempt(1, "atomic:1", 1, false, List.of()), Reply.OK, 0),
+                    new Step(0, new Action.ResumeThread(1), Reply.OK, 0))))
+        .isTrue();
+  }
+
   private static boolean overlapsBackgroundWork(List<Step> steps) {
     return PreemptionConditions.overlapsBackgroundWork(
         Schedule.fromSteps(steps), Suspension.listSuspensions(steps).get(0));
