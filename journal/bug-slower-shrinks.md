@@ -7,5 +7,5 @@
 - **Fix:** retries and labels keep to their own budget until the last 2 minutes of fuzzing. The wait is now 3 s. A first attempt let them borrow the time that the other classes had really left. That still took about 100 s,
   because half of two slots is hardly more than the 45% that those classes share.
 - **The second** has a reduction of about 2,000 replays and a publication of about 10,000, of 6 to 30 ms each, which were too fast to be spread. Many such replays now [share a round trip](speculative-replays.md) if slots are idle.
-  The script took 150 s on 4 cores before that change. Its time depends on chance, and no commit was found that had slowed it.
+  The script took 150 s on 4 cores before that change, and 179 s after it on a much busier machine, so no gain is shown. Its time depends on chance, and no commit was found that had slowed it.
 - **Test:** `CoreBudgetTest`, `SpeculationTest.manyRepetitionsOfAFastReplayRunSideBySide`.
