@@ -59,6 +59,11 @@ its partner is a lookup of another key. Each later night gave one or two finding
 
 The C++ findings of that check, and those for tuning, came from a copy of the engine with sleeps in its windows. Eight runs of 60,000 operations on the engine itself had sighted nothing.
 
+## Result
+
+`isofarm shrink` of the final version gave all 13 findings an exact case, and the two pending findings of the third night too (52 and 23 s). The machine had a load of 140 to 190 in this run. The six
+findings of race runs took 26 to 36 s, and the seven long ones 38 to 79 s. Each of these findings had been used for tuning. The final version's time on the farm was not measured here.
+
 ## Which bug did the finding show?
 
 No replay can prove it. `background-1`, `background-3` and `background-7` each turn nearly any write and read into a stale read, and the widest window wins. Four rules limit the damage.
