@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether one waiver covers a finding. */
 final class WaiverRule {
@@ -296,8 +297,23 @@ final class WaiverRule {
   private boolean mayBeOneRace(FindingFacts finding, FindingFacts muted) {
     return (finding.raceKind() != null || muted.raceKind() != null)
         && (Objects.equals(finding.raceKind(), muted.raceKind())
+            || isFormOfSeparatedRace(finding, muted)
             || matches.isComparable(
                 requireNonNull(finding.cause()), requireNonNull(muted.cause())));
+  }
+
+  /**
+   * The keys of a separated group have a suffix, which its later forms lack. A finding with the
+   * same key but for the suffix was separated from that group.
+   */
+  private static boolean isFormOfSeparatedRace(FindingFacts finding, FindingFacts muted) {
+    return !removeSuffix(muted.raceKind()).equals(Objects.toString(muted.raceKind(), ""))
+        && removeSuffix(finding.raceKind()).equals(removeSuffix(muted.raceKind()))
+        && !removeSuffix(finding.cause()).equals(removeSuffix(muted.cause()));
+  }
+
+  private static String removeSuffix(@Nullable String key) {
+    return Objects.toString(key, "").replaceFirst("@g\\d+$", "");
   }
 
   private Optional<MatchOutcome> findOutcome(MissingMatch experiment) {

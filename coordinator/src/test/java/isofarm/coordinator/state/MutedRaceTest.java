@@ -67,6 +67,21 @@ class MutedRaceTest {
     assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(exitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({"added,0", "B,1"})
+  void mutingOfASeparatedRaceCoversItsOtherForms(String bug, int exitCode) {
+    builds.startBuild("A", "B", "added");
+    publishRace("added", "commit");
+    nights.finishNight();
+    nights.editGroup("g2", new GroupEdit.Mute(true));
+
+    builds.startBuild("A", "B", "added");
+    publishRace(bug, "server+0x1f");
+    builds.runMatches();
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(exitCode);
+  }
+
   @Test
   void matchWithACoveredFormDoesNotWidenTheMuting() {
     publishRace("A", "flush");
