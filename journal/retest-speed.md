@@ -38,6 +38,9 @@ All on 4 cores of a busy 32-core machine, where WiredTiger's real start took 0.3
 
 The last two runs of the first and the last column alternated. The machine's load was about 95 in the run of change 1 and at most 40 in the later ones, so its own gain is understated: its locations took 13 s.
 
+The bug's script passed once. In two earlier attempts, at loads above 100, its first night did not find the race within its 20 s, so nothing was retested. That is chance: with three fixed seeds,
+fe4f399a found the race once and the new code three times.
+
 The second night of the yardstick's C++ engine has 15 stored schedules of 12 groups, with races and faults, and fuzzes for 20 s. Each figure is one run.
 
 | second night, in all | fe4f399a | 1 and 2 | all |
@@ -48,7 +51,7 @@ The second night of the yardstick's C++ engine has 15 stored schedules of 12 gro
 | no bug fixed, and a baseline with all | 49 s | | 54 s, exit 0 |
 | no bug fixed, and a baseline without any | | | 57 s, 12 groups `introduced` |
 
-In the fourth row, all 15 retests reproduce within 2.2 s, and comparisons take under a second. The old run exited with 3 there, because over half of its 11 runs crashed by chance.
+With the baseline that has all bugs, all 15 retests reproduce within 2.2 s, and comparisons take under a second. The old run exited with 3 there, because over half of its 11 runs crashed by chance.
 I did not measure changes 4 and 5 by themselves.
 
 ## What I got wrong
