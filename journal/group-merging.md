@@ -19,6 +19,8 @@ One failing case stands for each cause key. It is matched with the 12 most simil
 The first night on 400 cores had 34 keys, since their names had improved too. It ran 237 experiments of 3.2 s on average and 14 s at worst, or 1.6% of the fuzzing time's cores, and ended with 22 groups and
 2 provisional ones. 44 experiments decided nothing, all because of three cases.
 
+A later night gave 21 groups for 13 bugs, and 25 for the 8 bugs of an engine that the experiment was not tuned on. Its 37 matches merged no two bugs, by labels from replays with single bugs.
+
 No exit code depends on these jobs. A drain waits for them until 8 s after its last case, and the next campaign runs what remains. The further experiments of a key that has joined a group are optional.
 
 Deriving the jobs runs under the state's lock after each result. With 120 keys and 720 findings it took 21 ms while all experiments were open and 3.5 ms afterwards, beside 6.5 ms for the gate. That was with a

@@ -60,6 +60,8 @@ The race of a commit with the rotation of the memtable kept four names. Its wind
 
 ## The gate does not rely on the name
 
+An [experiment](bug-muted-race-covers-others.md) has since replaced the rule of this section.
+
 Names therefore do not converge, and a changed build whose only bug was a muted race passed in 31 of 44 nights. A muted race now covers every race with the same kind of failure and the same
 faults whose schedule fails on the muted build. That had been rejected, because a second race of the muted build passes if a later night is the first to find it. It is now a stated limit: such a
 race is no regression, it still gets a group and a case, and a race that the muted campaign reported and the user did not mute keeps failing.
