@@ -1,6 +1,6 @@
 # A muted race covered the build's other races
 
-**Found by** a model review of the gate's rules. The rule had been added on purpose, after 13 of 44 nights failed for a muted race under a new name.
+**Known** since the rule was added as a stated limit, after 13 of 44 nights failed for a muted race under a new name.
 
 **Symptom.** A build has two races. The first night finds one, and the user mutes it. A later night finds the other, shows it as muted, and exits with 0.
 
@@ -27,7 +27,7 @@ engine rotated between `-O1`, `-O2` and `-Os`, with and without symbols, and Bad
 | `background-3`, with two faults, twice | 4024f1f8 | 7 of 8 | the same |
 | `background-1`, on two cores | this version | 0 of 2 | the same |
 | Badger | 4024f1f8 | 4 of 4 | |
-| `threaded-early-timestamp` | 4024f1f8 | 3 of 4 | exit code 3, since the muted build did not start for triage on an overloaded machine |
+| `threaded-early-timestamp` | 4024f1f8 | 3 of 4 | exit code 3, since the muted build did not start for triage; the machine was overloaded |
 | the same, with a jar that the sandbox could not read | 4024f1f8 | 1 of 3 | exit codes 1 and 3 for native findings that never replay |
 
 That is 30 of 37, so the goal of 19 in 20 is missed. None of the seven failures came from a result of the experiment. Short nights sight few forms, however, and on 400 cores the experiment left true pairs
