@@ -12,3 +12,6 @@
 An unrelated file in `TMPDIR` hid the missing sync too. A sync of an outside file now follows the rule of `{data_dir}`: it commits the renames before that file's last growth, resize or rename.
 A directory or an empty file commits all of them, since no outside creation is logged. A file that grows after the rename still commits it, as the journals of ext4 and XFS do.
 `OutsideChangeTest` has eight further scripts, of which four failed before.
+
+That change gave a false alarm, which a model tester found: a correct store sized its outside file by `truncate` on the path, or created it by `link`, and neither counted as a change.
+Both now do, and two further scripts failed before.

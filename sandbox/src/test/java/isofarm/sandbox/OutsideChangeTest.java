@@ -64,6 +64,8 @@ class OutsideChangeTest {
           rename a $TMP/c; create $TMP/s; fsync $TMP/s | b=b
           rename a $TMP/c; create $TMP/s; truncate $TMP/s 9; map $TMP/s 9; msync s 9 0 | b=b
           create $TMP/s; append $TMP/s x 9; rename a $TMP/c; rename $TMP/s $TMP/t; fsync $TMP/s | b=b
+          rename a $TMP/c; create $TMP/s; truncate-path $TMP/s 9; fsync $TMP/s | b=b
+          create $TMP/s; append $TMP/s x 9; rename a $TMP/c; link $TMP/s $TMP/t; fsync $TMP/s | b=b
           # A sync on another file system commits no rename.
           rename a $TMP/c; create /dev/shm/s; fsync /dev/shm/s     | a=a b=b
           create $TMP/c; rename $TMP/c c; create /dev/shm/s; map /dev/shm/s 9; msync s 9 0 | a=a b=b

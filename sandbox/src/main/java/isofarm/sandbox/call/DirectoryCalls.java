@@ -92,7 +92,11 @@ final class DirectoryCalls {
   }
 
   private static long truncateFile(DiskCall call) throws IOException {
-    DiskFile file = call.findFile(fromPath(call.thread, 0));
+    PathArgument argument = fromPath(call.thread, 0);
+    DiskFile file = call.findFile(argument);
+    if (file == null) {
+      recordOutsideChange(call, argument);
+    }
     return file == null || !file.isRegular
         ? call.passCall()
         : WriteCalls.truncateFile(call, file, call.thread.getArgument(1));
@@ -101,11 +105,17 @@ final class DirectoryCalls {
   private static long createLink(DiskCall call, PathArgument from, PathArgument to)
       throws IOException {
     // The lookup registers the inode, by which the disk then recognizes it under any name.
-    if (call.findFile(from) != null
-        && !call.disk.containsPath(to.resolvePath(call.thread, /* followsLink= */ false))) {
+    if (call.findFile(from) == null) {
+      recordOutsideChange(call, from);
+    } else if (!call.disk.containsPath(to.resolvePath(call.thread, /* followsLink= */ false))) {
       call.disk.directories.commitRenamesTo(from.resolvePath(call.thread, /* followsLink= */ true));
     }
     return createEntry(call, to);
+  }
+
+  private static void recordOutsideChange(DiskCall call, PathArgument argument) throws IOException {
+    call.disk.directories.recordOutsideChange(
+        argument.resolvePath(call.thread, /* followsLink= */ true));
   }
 
   private static long createEntry(DiskCall call, PathArgument argument) throws IOException {

@@ -134,6 +134,11 @@ public final class DirectoryLog {
     return result;
   }
 
+  /** Called before a change of the size or the link count of the file at {@code outsidePath}. */
+  public void recordOutsideChange(Path outsidePath) {
+    outsideFiles.recordMetadataChange(inodes.getHostPath(outsidePath));
+  }
+
   /**
    * Called before an unlogged rename or link of {@code outsidePath}. Undoing the rename of a file
    * to that path or below it would afterwards leave the file with two names.
