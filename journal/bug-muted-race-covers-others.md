@@ -36,7 +36,7 @@ apart, each of which would fail a night.
 In three series with several races, the first night had no case of some of them. All 7 later nights that had a case of such a race exited with 1 and named only those. The titles identified the races; no replay
 with single bugs confirmed them.
 
-## Still open
+## A later false failure
 
 A model tester muted a race of a background thread in `race_server.cc` and stripped the binary, and the next night exited with 1 in 3 of 3 runs. The two cases differ in their sleeps, of 399 and 799 ms, and suspend
-the first and the second pass of the thread. The likely cause is that the experiment moves a case to the other's point with the other's hit count, which the shorter sleep never reaches.
+the first and the second pass of the thread. [stripped-background-race](bug-stripped-background-race.md) has the cause and the fix.

@@ -36,6 +36,7 @@ The figures are the shares of each case's window in which the other fails. Windo
 | A statement's window against background work may lie in another. | `background-3` has 5 points if the memtable is empty, and 20 otherwise. A task's own window may not, since two bugs of one flush are often nested. | yes |
 | The statement with the fewest waiters is the suspended one. | A lock holder's points also fail, but belong to any bug whose thread needs that lock. | yes |
 | A background thread is tried at its 16 most similar points. | With its own point alone, two bugs of one job merge whenever both points lie in the inner window. | yes |
+| A background thread's point that comes too late is tried with the case's own hit count. | Two cases of one race in different runs of a timer [did not match](bug-stripped-background-race.md). | yes |
 | A window with over three quarters of a statement counts as none. | Three cases of another engine failed at 16 of 17 points or more, in the shim library. Cases of any two bugs would match there. | yes |
 | At a plain access of the same call, any failure counts. | Four cases of `race-9` with different crashes got one group instead of three. | yes |
 

@@ -129,14 +129,37 @@ record WindowSearch(CaseReplayer replayer) {
     return runs.stream().flatMap(run -> Sample.fromRun(form, run).stream()).toList();
   }
 
-  /** Returns {@code own} with samples at the probe points of {@code other}. */
+  /**
+   * Returns {@code own} with samples at the probe points of {@code other}. The hit count of a
+   * background thread's point includes the timer's earlier runs in the other case's sleep. A point
+   * that gives no sample with that count is therefore tried with the hit count of {@code own}.
+   */
   Window probePoints(Window own, Window other) throws InterruptedException {
+    List<Preempt> points = other.listProbePoints();
+    Window probed = addMissingSamples(own, points);
+    if (own.form().stopsStatement()) {
+      return probed;
+    }
+    int hitCount = own.form().ownPoint().hitCount();
+    return addMissingSamples(
+        probed,
+        points.stream()
+            .filter(point -> point.hitCount() > hitCount)
+            .map(
+                point ->
+                    new Preempt(
+                        point.id(), point.location(), hitCount, point.background(), point.stack()))
+            .toList());
+  }
+
+  private Window addMissingSamples(Window window, List<Preempt> points)
+      throws InterruptedException {
     List<Schedule> schedules =
-        other.listProbePoints().stream()
-            .filter(point -> !own.hasSampleAt(point))
-            .map(own.form()::moveTo)
+        points.stream()
+            .filter(point -> !window.hasSampleAt(point))
+            .map(window.form()::moveTo)
             .toList();
-    return own.addSamples(listSamples(own.form(), replayer.runSchedules(schedules)));
+    return window.addSamples(listSamples(window.form(), replayer.runSchedules(schedules)));
   }
 
   /** Returns whether the failure is lost without the sleeps, tasks and filler of the schedule. */

@@ -100,6 +100,37 @@ class CaseExchangeTest {
   }
 
   @Test
+  void suspensionsInDifferentRunsOfATimerShowOneBug() throws Exception {
+    Predicate<List<Step>> bug = createRace(17, 18, IS_WRITE);
+    assertOutcome(bug, createTimerCase(17, 1, WRITER), createTimerCase(18, 2, WRITER), SAME_BUG);
+    assertOutcome(bug, createTimerCase(17, 2, WRITER), createTimerCase(18, 5, WRITER), SAME_BUG);
+  }
+
+  @Test
+  void separateOrNestedWindowsOfATimerAreTwoBugs() throws Exception {
+    Case first = createTimerCase(17, 1, WRITER);
+    Case second = createTimerCase(18, 2, parseScript("2 PUT x 3"));
+    Predicate<List<Step>> firstBug = createRace(17, 17, writesValue("2"));
+    assertOutcome(firstBug.or(createRace(18, 18, writesValue("3"))), first, second, DIFFERENT);
+    assertOutcome(
+        createRace(12, 18, writesValue("2")).or(createRace(17, 18, IS_WRITE)),
+        first,
+        second,
+        DIFFERENT);
+  }
+
+  @Test
+  void failureOnlyInALaterRunOfATimerIsAnotherBug() throws Exception {
+    Predicate<List<Step>> isSecondRun =
+        hasAction(action -> action instanceof Preempt each && each.hitCount() == 2);
+    assertOutcome(
+        createRace(17, 17, IS_WRITE).or(createRace(18, 18, IS_WRITE).and(isSecondRun)),
+        createTimerCase(17, 1, WRITER),
+        createTimerCase(18, 2, WRITER),
+        DIFFERENT);
+  }
+
+  @Test
   void oneOfTwoNeededSuspensionsIdentifiesNoBug() throws Exception {
     List<Step> inner =
         join(
@@ -308,6 +339,16 @@ class CaseExchangeTest {
         join(join(createSteps(createPoint(12)), inner), createSteps(new Action.ResumeThread(1)));
     Step task = new Step(1, new Request(Verb.MAINTAIN, "flush", ""), Reply.OK, overlapped.size());
     return createCase(join(List.of(task), overlapped));
+  }
+
+  /** The timer's thread is suspended in its run number {@code hitCount}, during {@code inner}. */
+  private static Case createTimerCase(int pointNumber, int hitCount, List<Step> inner) {
+    Preempt point = createPoint(pointNumber);
+    List<Step> start =
+        createSteps(
+            new Action.Sleep(hitCount * PointBuild.TIMER_PERIOD_MILLIS),
+            new Preempt(1, point.location(), hitCount, true, point.stack()));
+    return createCase(join(join(start, inner), createSteps(new Action.ResumeThread(1))));
   }
 
   private static Case createKillCase(List<Step> steps, Kill kill) {

@@ -10,6 +10,7 @@ import isofarm.history.step.PreemptionSteps;
 import isofarm.history.step.SourceFrame;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -25,6 +26,9 @@ final class PointBuild implements Replayer {
 
   /** The point of the disk call that a hold suspends. */
   static final int DISK_POINT = 6;
+
+  /** The period of the timer whose thread passes each point once in each run. */
+  static final int TIMER_PERIOD_MILLIS = 400;
 
   private final Predicate<List<Step>> hasFailure;
   int replayCount;
@@ -74,13 +78,26 @@ final class PointBuild implements Replayer {
     return action instanceof Action.ResumeThread || action instanceof Action.ReleaseDisk;
   }
 
+  /** A sleep before a preemption lasts until the timer's run number {@code hitCount}. */
+  private static List<Step> adjustSleeps(List<Step> schedule) {
+    List<Step> steps = new ArrayList<>(schedule);
+    for (int index = 1; index < steps.size(); index++) {
+      if (steps.get(index - 1).action() instanceof Action.Sleep
+          && steps.get(index).action() instanceof Preempt preempt) {
+        steps.set(index - 1, Overlaps.createSleep(preempt.hitCount() * TIMER_PERIOD_MILLIS));
+      }
+    }
+    return steps;
+  }
+
   @Override
   public CompletableFuture<Replay> replaySchedule(List<Step> schedule, ReplayMode mode) {
     replayCount++;
     // A location of another build has no similar point, so the first one is used.
     List<Step> steps =
         PreemptionSteps.mapPreemptions(
-            schedule, each -> each.location().startsWith("atomic:") ? each : createPoint(0));
+            adjustSleeps(schedule),
+            each -> each.location().startsWith("atomic:") ? each : createPoint(0));
     boolean fails = hasFailure.test(steps);
     Replay replay =
         new Replay(
