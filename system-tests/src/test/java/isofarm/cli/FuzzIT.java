@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FuzzIT {
   @TempDir Path directory;
@@ -84,6 +85,25 @@ class FuzzIT {
           .map(file -> FindingFormat.readFinding(file).counterexample().failure().anomaly())
           .contains(bug);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "case-omits-disabled-features", withExceptions = AssertionError.class)
+  void findingKeepsTheDisabledFeaturesOfItsCampaign() throws Exception {
+    Path campaign =
+        writeStandinCampaign(
+            directory, "--engine snapshot --bug lost-update", "snapshot-isolation");
+    Files.writeString(campaign, Files.readString(campaign) + "\ndisabled_features: [reset]\n");
+
+    runFuzz(campaign, "out");
+
+    Path finding =
+        DurableFiles.listDirectory(directory.resolve("out")).stream()
+            .filter(file -> file.toString().endsWith(".finding"))
+            .findFirst()
+            .orElseThrow();
+    assertThat(FindingFormat.readFinding(finding).origin().target().disabledFeatures())
+        .containsExactly("reset");
   }
 
   private static int parseFindingNumber(Path file) {
