@@ -90,3 +90,75 @@ A night without the background bugs had a tail of the other kind: one sandboxed 
 reduction tries one candidate at a time, so it had not ended after 150 s. Trying the candidates of slow replays side by side is the next step. It was not built.
 
 While fuzzing, the cores compute, and more than half of that time is in the kernel. Fewer stops of the sandbox for each statement are the way to more runs.
+
+## Third series: from fe4f399a to fa82b90d
+
+**Questions.** Which jobs are last once long findings can move into the sandbox, and does the leader keep up when jobs spread thousands of replays? The farm and the night were the same,
+with three replicas. Every row is one run on other machines, and the limit is still 128 s. From the second row on, a client also polled the report for the record checker.
+
+| commit | what it added | night | findings without a case | groups | last job |
+| --- | --- | ---: | ---: | ---: | --- |
+| fe4f399a | | 360 s, timeout | 13 | 84 | long native findings |
+| 0b967576 | [conversion](background-conversion.md), [speculation](speculative-replays.md), [paired tests](cause-experiments.md) | 360 s, timeout | about 5 | not kept | long findings that the conversion refused; one sandboxed reduction of 265 s |
+| 28a059f1 | [merging](case-exchange.md), bulk removals | 250 s, timeout of 2 minutes | 2 | 24 | two stale reads of kinds that the conversion lacked. [The leader stalled](bug-idle-slots-scan-replays.md) |
+| 1f1b7b00 | those kinds, the leader's fix, an even spread of replays | 240 s, timeout of 2 minutes | 1 | 21 | a lost delete; the next job ended after 194 s |
+| fa82b90d | lost deletes and timers, spread repetitions | **133, 297 and 122 s** | 1, 3 and 3 | 19, 21 and 21 | see below |
+
+The nights cannot separate the gains within a row; the linked entries measure those changes alone. The leader's fix shows by itself in the p99 of an exchange, which fell from 2.8 s to 0.45 s, and in the idle cores while
+fuzzing, which fell from 27% to 16%.
+
+| night | phase | half of the machines | 90% | last | computing | on disk | sending | waiting, and for what |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | --- |
+| fe4f399a | first result | 3.7 s | 7.3 s | 7.4 s | 72% | 0.3% | 0.7% | 22%, for leases and the first starts |
+| | fuzzing | 121.8 s | 121.8 s | 121.8 s | 77% | 1.9% | 2.9% | 13%, standing by for replays |
+| | drain | 342 s | 360 s | 360 s | 4.8% | 0.9% | 0.6% | 92%, without a job |
+| fa82b90d, first | first result | 6.0 s | 6.3 s | 13.4 s | 77% | 0.3% | 0.7% | 20% |
+| | fuzzing | 121.9 s | 121.9 s | 122.0 s | 78% | 1.4% | 2.6% | 15% |
+| | drain | 132.3 s | 132.6 s | 132.6 s | 8.5% | 0.0% | 0.2% | 91%, for 11 s |
+| fa82b90d, second | drain | 242 s | 296 s | 297 s | 3.8% | 0.0% | 0.1% | 95%, without a job |
+
+| request or job | median, before | slowest 1%, before | median, after | slowest 1%, after |
+| --- | ---: | ---: | ---: | ---: |
+| exchange | 47 ms | 455 ms | 54 ms | 357 ms |
+| reduction that succeeds | 3.8 s | 45 s | 6.6 s | 106 s, now including the long findings |
+| attempt that does not reproduce its finding | 28 s | 142 s | 1.6 s | 4.2 s |
+| publication | 2.3 s | 35 s | 2.7 s | 40 s |
+| experiment on two cases | | | 2.8 s | 8.9 s |
+
+A second engine, which a model tester wrote with 8 bugs, timed out at 1f1b7b00 with two publications of over 80 s. Fixes followed from those, so it is no longer untuned. At fa82b90d it took 153 s and left
+no finding. A flood of the stand-in's four bugs took 53 s for 30 s of fuzzing, with a case for every cause, so `causes-without-case` did not recur; its cause is still unknown.
+
+**Cost.** Replays and experiments hold 70 slots while fuzzing, instead of 38. The three nights ran 59, 78 and 67 million statements, against 69 million before, which is within the spread of the machines.
+
+**Groups.** Replays with one bug on labelled the first night's cases. Its 19 groups have 13 bugs, and one group holds cases of three, through a shared key. Eight of its nine titles with a function name a faulty one.
+The second engine's 22 groups have 8 bugs, and one holds two. Nine of its 12 such titles name a faulty function. Its recovery bug has six groups, because a checkpoint, a restart and a timer each lead to it.
+
+**Overruns.** In the three nights no run exceeded its time limit by more than 2.2 s. One run of the flood did by 20 s, and the worst two of the second engine by 8 and 11 s. They were not diagnosed.
+
+**The record checker** read 502,450 calls of these five campaigns, without `--replay`. It found no violation but the seven findings without a case, which break P5.
+
+### What stands in the way
+
+- **One native finding of 87,000 operations** that no conversion reproduced held the second night. Its last attempt took 175 s, and a publication beside it took 128 s.
+- **Six short sandboxed findings did not replay under their own seed** ([seeded-finding-diverges](bug-seeded-finding-diverges.md)). They cost only seconds, but have no case.
+- **On 8 cores the drain is bound by work, and has not improved.** See below.
+
+## The drain on 8 cores
+
+`yardstick draw campaign --first-seed 30417` gave 24 builds that nobody had tuned on. Each ran once with each version on one machine, in alternating order, for 2 minutes and a drain of at most 2 minutes.
+
+| builds | version | bugs with a case | groups | median drain | timeouts |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 12 of `native`, `durable` and `replicated`, with faults or races | 4024f1f8 | 45 of 59 | 77 | 27 s | 3 |
+| | fa82b90d | 44 of 59 | 63 | **47 s** | 1 |
+| 12 of the six plain engines | 4024f1f8 | 49 of 58 | 59 | 4 s | 1 |
+| | fa82b90d | 50 of 58 | 57 | 2 s | 2 |
+
+The median build ran 0.94 and 1.02 times the old statements. The four `durable` builds drained in 19 to 55 s instead of 18 to 31, and the `replicated` ones in 55 to 120 s instead of 31 to 120. One run each cannot tell
+whether that is chance. The paired tests add about 18% to a reduction's replays, and each checkpoint now costs a real start.
+
+Every slot is busy in these drains. A reduction with kills restarts a JVM in each replay, and costs 10 to 70 core-seconds; most then turn out to be duplicates. The ten replays of a finding's whole history cost up to 80 more.
+So spreading cannot reach the goal of 20 s. A reduction that first tries the shape of a known cause could; it was not built. Both timeouts of the plain engines were publications of over 100 s.
+
+Jobs that a drain would wait for may now use the slots of idle classes while those classes together are below their 45% of the time. On one build, seven labels had waited for the drain although 26% of the time was
+unspent, and had taken 20 s there. That gain is computed, and was not measured alone. A second attempt at a sandboxed finding now runs alone, since the third and fourth would repeat its reduction.
