@@ -10,3 +10,5 @@ background thread. A retest does not use this rule, because a wrong `fixed` woul
 **Limit.** An old race whose timer fired over 5 s later on the older build counts as `introduced`. The fix was tested on simulated builds only.
 
 **Test.** `SeededRetestTest.raceOfAnAddedThreadIsAbsentFromAnOlderBuildWhoseCodeCanBeSuspended`. Its second row has a build whose code is hidden, which stays undecided.
+
+**Cost.** The limit above. No replay is added.

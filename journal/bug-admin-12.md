@@ -6,3 +6,4 @@
 - **Fix:** At the end of a campaign, such a group is announced with a pending finding. Its `label` is null, and the link leads to that finding.
   The first version passed its test, but not the tester's script: it asked for the record of a provisional group, which has none.
 - **Test:** `WebhookRetryTest.newGroupWithoutACaseIsAnnouncedWhenItsCampaignEnds`.
+- **Cost:** A webhook's receiver must accept a null `label`.

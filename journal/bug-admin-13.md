@@ -9,3 +9,5 @@
 **Fix.** A forced gate stays closed while a running replica outside the membership has a newer log than every member, and names the ids to use. My first version did only that, and the command still exited 0 for a cluster that never opened. It now refuses before it forces anything.
 
 **Test.** `RecoveryGateTest.forcedColdStartDoesNotDiscardTheNewestLogOfARunningReplicaWithAnotherId`.
+
+**Cost.** A forced cold start can now be refused, and the operator must repeat it with the named ids.

@@ -9,3 +9,5 @@
 **Fix.** The field is required, and may not be null.
 
 **Test.** `HttpRobustnessTest.muteEditNeedsItsValue`.
+
+**Cost.** A client that omitted `muted` gets an error.

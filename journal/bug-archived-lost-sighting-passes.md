@@ -5,3 +5,4 @@
 - **Cause:** Archiving dropped the fingerprints without a finding, so any finding of the build stood for the lost one.
 - **Fix:** The counts of lost fingerprints stay in memory, in each campaign that has them. A campaign that was archived before format 6 has only their number, and keeps the old rule.
 - **Test:** `WaiverEditTest.lostSightingOfAnArchivedCampaignNeedsAFindingOfItsFingerprint`.
+- **Cost:** One count for each lost fingerprint stays in the coordinator's memory, and in format 6.

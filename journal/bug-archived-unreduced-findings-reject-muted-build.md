@@ -6,3 +6,4 @@
 - **Fix:** A provisional id stands for the present groups of that campaign's unreduced findings. If none of them is still in memory, the rejection stays. Letting any muted group
   of the same type end it was rejected, because no replay would connect the two.
 - **Test:** `WaiverEditTest.archivedRejectionOfAnUnreducedFindingFollowsItIntoAMutedGroup`.
+- **Cost:** A lookup of the campaign's unreduced findings in each evaluation of an archived rejection. It was not timed.

@@ -5,3 +5,4 @@
 - **Cause:** isofarm cannot read that server's output, and the rule for absence ignored the kind of crash.
 - **Fix:** Such a replay exits with 3. So does one of a crash during a start.
 - **Test:** `ReplayIT.attachedServerCannotShowTheAbsenceOfASanitizerReport`
+- **Cost:** `replay --attach` can no longer show that such a crash is fixed.

@@ -5,3 +5,4 @@
 - **Cause:** The JSON form of a target omitted the disabled features, to keep them out of a build's id. That id lists its fields by name, so the omission was needless.
 - **Fix:** The target stores them if there are any. Such a case or finding states format 6.
 - **Test:** `FuzzIT.findingKeepsTheDisabledFeaturesOfItsCampaign`. `CampaignFileTest` asserted the omission, and now asserts the round trip.
+- **Cost:** Earlier releases cannot read such a case.

@@ -6,3 +6,4 @@
 - **Fix:** The larger job must also come first in the fair order, at the load that the holder has once it has freed all the cores that the job lacks. Comparing with the present load
   would keep three of four cores idle for a job that then loses the fourth. A starved campaign still comes first.
 - **Test:** `PlacementTest.highPriorityKeepsItsSlotsBesideCampaignsWithTwoCores` and `coresDoNotIdleForAJobThatWouldLoseThem`.
+- **Cost:** None is known. The added comparison was not timed.

@@ -9,3 +9,5 @@
 **Fix.** The result names that problem, and the coordinator gives the job to an untried worker, as for a comparison. The last worker's result is recorded, so a control that opens nowhere changes nothing.
 
 **Test.** `WaiverEditTest.retestWhoseControlOneWorkerCannotOpenGoesToAnother`.
+
+**Cost.** A retest whose control opens nowhere is tried once on each worker, which can lengthen the drain. It was not timed.

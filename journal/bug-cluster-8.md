@@ -5,3 +5,4 @@
 - **Cause:** The name replaced the host name, by which the coordinator counts instances.
 - **Fix:** A named worker also sends its host name, as `machine`. Everything else still shows the name.
 - **Test:** `PlacementTest.workersWithDifferentNamesOnOneMachineShareMaxInstances`.
+- **Cost:** The workers' API has one more field.

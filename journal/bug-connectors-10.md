@@ -5,3 +5,4 @@
 - **Cause:** The proof rests on a `quiesce` step, which Jepsen's format cannot hold and `JepsenSubset` did not list.
 - **Fix:** The export warns of omitted quiet periods.
 - **Test:** `JepsenWriterTest.omittedEvidenceOfALostCommitIsReported`.
+- **Cost:** One more warning, and no work.

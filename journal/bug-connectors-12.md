@@ -5,3 +5,4 @@
 - **Cause:** It used `<filesystem>`.
 - **Fix:** It uses `TMPDIR` and `nftw`.
 - **Test:** `RegressionTestToolchainTest.cppTestCompilesAsCpp11LikeTheShimLibrary`.
+- **Cost:** None.

@@ -9,3 +9,5 @@
 **Fix.** The dialect turns the lock file off, since isofarm knows that the earlier process is dead. `settings` can turn it on again. I rejected retrying every failed connection: it would turn each engine's failed recovery into a slow hang without its message.
 
 **Test.** `JdbcTargetIT.hsqldbRestartsAtOnceAfterAKill`.
+
+**Cost.** HSQLDB's own lock file no longer guards the data directory.

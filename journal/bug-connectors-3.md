@@ -9,3 +9,5 @@
 **Fix.** The alias uses `typing.Dict`. CI installs Python 3.8 from conda-forge.
 
 **Test.** All of `PythonScriptTest` now runs on Python 3.8.
+
+**Cost.** CI installs a second Python.

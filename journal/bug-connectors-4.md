@@ -9,3 +9,5 @@
 **Fix.** Every transaction with a write other than `PUT` or `APPEND` is decisive. The Java export also skips the newer operations after an abort, where it ran them in a new transaction; that was read from the code, and has no test of its own.
 
 **Test.** `PythonScriptTest.valueOfAConditionalPutThatNowSucceedsIsNoGarbage`. The script exits 3 on the fixed build, as for any case whose proof cites few of its operations.
+
+**Cost.** An export says "inconclusive" in more cases.

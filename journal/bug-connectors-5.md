@@ -9,3 +9,5 @@
 **Fix.** `Driver.findRawCommandSupport` reaches through to the first node. The replicated stand-in and etcd pass the added rules.
 
 **Test.** `DoctorTest.wireRulesAreCheckedOnATargetWithFaults`.
+
+**Cost.** `doctor` runs eight more rules on such targets, and may fail a shim that it passed.

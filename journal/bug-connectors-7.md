@@ -9,3 +9,5 @@
 **Fix.** It filters them by the same method as the generator, and omits `batch`, which it cannot serve.
 
 **Test.** `ProxyIT.featuresOmitWhatTheCampaignDisablesAndTheProxyCannotServe`.
+
+**Cost.** A client of the proxy no longer sees `batch` or a disabled feature.

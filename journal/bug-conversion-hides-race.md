@@ -59,3 +59,7 @@ Its case shows the waived race, and fails whether or not the added one was fixed
 ## Tests
 
 `ConvertedFindingTest`, `BackgroundConversionTest.intermittentNativeHistoryGetsAWaivedRaceOnlyIfItFailsThereToo` and `BackgroundConversionTest.nativeHistoryThatKeepsFailingGetsAWaivedRaceOnlyIfItFailsThereToo`.
+
+## Cost
+
+Up to 8 native replays on the tested build and 16 on the waived one for such a finding. A night with only a muted race can exit with 3 until that race is muted again.

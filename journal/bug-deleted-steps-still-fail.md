@@ -33,3 +33,7 @@ Wrong guess: that the check varies the seed. Its first replay of each removal al
 
 - A removal that gives another crash, hang or error reply under the case's seed alone counts as incidental, and is not adopted. None of the 501 cases had one.
 - The audit counts a removed sleep as a failing removal even if the replay restores it; see `bug-restored-sleep-is-never-minimal.md`.
+
+## Cost
+
+The additional replays above.

@@ -8,3 +8,4 @@
 - **Result:** The second night exits with 3, because the control passes too. Muting the group ends that. A disabled `scan` never cleared a case either.
 - **Rejected:** Giving a stored build exactly the tested list. It would be sent `WAITS` although its campaign disabled it, usually for a crash, which would spoil all of its comparisons.
 - **Tests:** `BuildsTest.storedBuildGetsNoRequestThatEitherCampaignDisablesExceptForTheTasksOfASchedule`, `GroupStatusTest.absenceAfterAFeatureWasDisabledGivesNoOtherBuild`.
+- **Cost:** A night after a feature was disabled exits with 3 until the group is muted.

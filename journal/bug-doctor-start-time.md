@@ -5,3 +5,4 @@
 - **Cause:** The start was timed by the host, and the sandbox skips sleeps.
 - **Fix:** The figure is the larger of the host's time and the node's uptime, which `start_timeout` limits. It is now 2,046 ms.
 - **Test:** `DoctorTest.startTimeInTheSandboxIncludesTheSleepsOfTheTarget`.
+- **Cost:** None.

@@ -10,3 +10,5 @@
 
 The script of cluster-6 also exits 3 under that load, and correctly so. Only a worker with two slots can open the control. It finished a retest every 10 to 50 s, and two
 were left at the script's `drain_timeout` of 100 s.
+
+**Cost:** Such a campaign fuzzes for the rest of its extension.

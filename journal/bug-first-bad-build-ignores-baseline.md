@@ -6,3 +6,4 @@
 - **Fix:** If the named baseline has the group and no good build is known, it is the first bad build.
 - **What failed:** The first version also changed stored reports of formats 4 and 5, which `ReleasedDataTest` caught. They keep their value.
 - **Test:** `MutingScopeTest.branchIsNotTheFirstBadBuildOfABugThatItsBaselineHas`.
+- **Cost:** None. Stored reports keep their values.

@@ -6,3 +6,4 @@
 - **Fix.** The checker counts the steps of the saved case file, and exempts no case without one.
 - **Review.** An independent review found the first version looser for race blocks, whose files list all repetitions. It now counts one repetition.
 - **Test.** `RecordCheckerTest.passedSeriesIsFlakyOnlyIfOneRepetitionCanBeRetried`.
+- **Cost.** The record checker reads each case file. The product is unchanged.

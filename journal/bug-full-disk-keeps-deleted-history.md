@@ -7,3 +7,4 @@
   Pack entries have a constant time, so an unchanged pack keeps its hash and takes no more space. A campaign whose archive does not fit is skipped for 10 minutes.
 - **Limit:** The remaining findings of the changed packs must fit into that half. If they do not, delete more of that campaign's findings.
 - **Test:** `ArchiveApiTest.deletedHistoryLeavesItsArchiveAlthoughEveryDiskIsFull`.
+- **Cost:** A deletion may take half of the log's reserve on a full disk.

@@ -9,3 +9,5 @@
 **Fix.** `GoTable` looks for the table's header there. If such a program is also stripped, its base address stays unknown, and it has no locations.
 
 **Test.** `LanguagePreemptionTest.otherGoroutineRunsDuringASuspension`, with `external-pie`.
+
+**Cost.** One search of `.data.rel.ro` when such a program is read. It was not timed.

@@ -9,3 +9,5 @@
 **Fix.** An import path that starts with a host name is decided first.
 
 **Test.** `CodeRoleTest`.
+
+**Cost.** None.

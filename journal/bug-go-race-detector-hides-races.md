@@ -11,3 +11,5 @@
 **Test.** `LanguagePreemptionTest.goRaceDetectorHidesNoSynchronization`.
 
 **Limit.** These builds have no location right after an atomic operation, and the search does not know which locks a goroutine holds.
+
+**Cost.** Race runs on such builds have more sites. Their rate was not measured.

@@ -5,3 +5,4 @@
 - **Cause:** `TimelineBuilder` rebuilt the proof to rotate its cycle, and dropped the derivations. It dropped the abort cases of unknown commits too.
 - **Fix:** Both are kept. Their sentences follow those of the cycle, and their steps are marked and unfolded.
 - **Test:** `TimelineTest.versionOrderOfAnEdgeIsExplainedAndItsStepsAreMarked` and `otherOutcomeOfAnUnknownCommitIsExplainedAfterTheCycle`.
+- **Cost:** Such a page shows more steps.

@@ -9,3 +9,5 @@
 **Fix.** Both placeholders are renamed, also in `env`.
 
 **Test.** `JdbcCommandTest`.
+
+**Cost.** None.

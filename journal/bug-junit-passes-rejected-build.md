@@ -5,3 +5,4 @@
 - **Cause:** The test `campaign` passed at exit code 1, and relied on a group's test to fail. Such a build has no group.
 - **Fix:** `campaign` fails if no group does.
 - **Test:** `ReportWriterTest.junitXmlFailsABuildThatNoGroupRejects`.
+- **Cost:** None.

@@ -5,3 +5,4 @@
 - **Cause:** `StartCrashException` searched its whole message for a shortage or a taken port, and that message quotes the command.
 - **Fix:** For a native start it searches only the nodes' logs and the connection's error.
 - **Test:** `StartCrashTest.commandDoesNotExcuseFailedStarts`
+- **Cost:** None.

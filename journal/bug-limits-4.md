@@ -20,3 +20,4 @@
 - **Each verb has its own texts.** A flood of `segment X` at SCAN gave its key to a rare `segment corrupt` at DELETE, and about half of that key's sightings were never replayed. On the real programs an error
   that occurred 153 times was still found, and no attempt produced a rarer one, so only `NoveltyTest.floodOfOneVerbDoesNotHideTheOnlyErrorOfAnother` shows it. At the same verb, an error that does not recur
   among 64 texts is still sampled with the flood. Remembering 65,536 texts would separate it, but lets numbers that recur by chance have up to 33 keys instead of 11.
+- **Cost:** Each worker keeps 64 texts for each verb. The matching was not timed.

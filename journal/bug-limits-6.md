@@ -9,3 +9,5 @@
 **Fix.** The run is repeated as a plain one, unless the latest eight all failed. See [sandbox-fallback](sandbox-fallback.md).
 
 **Test.** `ModeSelectorTest.faultThatNeedsTheSandboxIsOmittedOnlyFromSingleRuns`.
+
+**Cost.** The repeated run takes its time twice.

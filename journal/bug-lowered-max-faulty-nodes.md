@@ -8,3 +8,4 @@
 - **Result:** The tester's second night exits with 0.
 - **Left:** Faults of links are not counted, so such a case keeps failing until it is muted.
 - **Tests:** `CaseMigrationTest.caseWithMoreFaultyNodesThanALoweredLimitIsAllowed`, `GroupStatusTest.failureIsAllowedOnlyWhileTheFaultToleranceIsLower`.
+- **Cost:** After a change of `max_faulty_nodes` or `rejoin`, every failure is retested.

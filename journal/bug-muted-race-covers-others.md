@@ -40,3 +40,7 @@ with single bugs confirmed them.
 
 A model tester muted a race of a background thread in `race_server.cc` and stripped the binary, and the next night exited with 1 in 3 of 3 runs. The two cases differ in their sleeps, of 399 and 799 ms, and suspend
 the first and the second pass of the thread. [stripped-background-race](bug-stripped-background-race.md) has the cause and the fix.
+
+## Cost
+
+One experiment for each new form of a race and each muted one. A form that it cannot link fails the gate until it is muted too.

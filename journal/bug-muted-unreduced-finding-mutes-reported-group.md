@@ -6,3 +6,4 @@
 - **Fix:** It has the same check. The group keeps failing until it is muted itself.
 - **What failed:** The gate's simulation rejected the first version. It took a case for reported although only a retry of the same build had retested it. Only the evidence up to the muted campaign counts now.
 - **Test:** `WaiverEditTest.mutedUnreducedFindingDoesNotMuteAGroupThatItsCampaignReported`.
+- **Cost:** Such a group needs its own muting.

@@ -5,3 +5,4 @@
 - **Cause:** Retention kept the waivers of the latest campaign, and an explicit acceptance. A named baseline replaces the implicit one among those waivers.
 - **Fix:** The first build stays like an accepted one, for ten periods, unless every campaign of the name has a named baseline.
 - **Test:** `GroupStatusTest.retentionKeepsTheFirstBuildAfterACampaignWithANamedBaseline`.
+- **Cost:** Replicas keep one more build for each such name.

@@ -15,3 +15,7 @@ Take two programs. In one, gets and scans share a validation that is switched of
 Both give the same reply to every request, and both have the same accepted build. The gate sees only replies, so it gives both one exit code. The first must pass, since an old bug is not
 `introduced` by a gained feature, and the second must fail. Exit code 3 for both would block every build that adds a statement beside an old bug.
 `PhantomExperimentTest` has both expectations for one set of replies, and the second is expected to fail.
+
+## Cost
+
+Up to 16 more replays in a comparison that has replaced a scan.

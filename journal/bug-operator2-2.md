@@ -9,3 +9,5 @@
 **Fix.** It gives 3 in later campaigns of that build too, until the build has a finding of that fingerprint. If the finding never arrives, a changed build passes.
 
 **Test.** `WaiverEditTest.sightingWithoutAFindingCountsOnARetryOfItsBuild`.
+
+**Cost.** A retry of the same build exits with 3 until the finding arrives.

@@ -6,3 +6,4 @@
   and the publication went on with the same schedule until its limit of rounds.
 - **Fix.** A replay that has added a sleep is no hit for the removal of a sleep. The claim of 1-minimality does not cover sleeps.
 - **Test.** `OverdueReplyTest`. The tester's script now gets a case.
+- **Cost.** Such a case keeps its sleep.

@@ -12,3 +12,5 @@ No stored field is added, so old reports keep their verdicts.
 **Test.** `RunTallyTest`.
 
 **Limit.** Nodes that use TCP for some messages and a Unix socket for others still pass. `doctor` tests for that.
+
+**Cost.** A target whose nodes use none of the links exits with 3.

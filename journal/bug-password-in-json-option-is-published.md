@@ -8,3 +8,4 @@
 - **Test:** `SecretsTest.inlineCredentialIsHiddenAndRenumbersNoOther` and `inlineTextWithoutACredentialStays`.
 - **A second model tester** found that it missed `pass`, `requirepass`, `masterauth`, `credentials`, `adminKey`, and a value that starts with `$`. Such a value now stays only if it has the usual form of a shell's variable.
   `SecretsTest.inlinePasswordThatStartsWithADollarSignIsHidden` tests that.
+- **Cost:** Some inline values that are no secret are masked. See unknown-key-option-is-secret.

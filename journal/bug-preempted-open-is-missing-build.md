@@ -6,3 +6,4 @@
   A campaign with one sighting thus had all of its sightings uncompared.
 - **Fix.** A preempted run lists only the builds that have really failed, as it did if the preemption came a moment earlier.
 - **Test.** `GracePeriodTest.preemptionWhileTheBaselineIsOpenedDoesNotReportItMissing`.
+- **Cost.** None.

@@ -12,3 +12,5 @@
 
 The second script had another cause. Its reader overwrote the key after the stale read, so the appended reads returned that write. The experiment now omits the later writes
 of the key (`RecoveryTitleTest.lossThatItsReaderOverwritesIsALostCommit`).
+
+**Cost:** One more experiment in the classification of a write that stays missing. It was not timed.

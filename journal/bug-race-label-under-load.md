@@ -23,3 +23,7 @@ A block that cannot be converted still gets the count and the label that its wor
 | Give no label to a hit with a late inner statement | Not built. A thread that is suspended after its reply, and holds a mutex, gives the same recording on any machine. |
 
 `SandboxConversionTest.blockThatFailsOnlyOnALoadedHostGetsNoReliableLabel` is expected to fail.
+
+## Cost
+
+A second search, with its own budget, for a block whose first search fails.

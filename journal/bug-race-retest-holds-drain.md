@@ -10,3 +10,5 @@
 
 **Tests.** `PreemptionReplayTest.preemptionsOfALongHistoryShareTheirSurveys` and `listedLocationIsReplayedWithoutASurvey`; `SeededRetestTest.eachLocationIsTriedIfTheSlotsRankThemDifferently`,
 `neighborsOfARaceNeedNoSurvey` and `comparisonOmitsTheLocationsAtWhichAFailureWouldBeAnotherRace`; `CompareTaskTest.helperReplaysOnTheStoredBuildThatItsJobNames`.
+
+**Cost.** A retest takes the idle slots while it runs.

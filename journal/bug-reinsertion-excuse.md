@@ -9,3 +9,4 @@ A transaction that inserts a key after a concurrent insert and delete is [checke
 - **Too narrow, found by the [engine oracle](checker-engine-oracle.md) in 1 of 360,000 histories:** if the transaction had itself deleted the absent key before it inserted it, it counted as the row's deleter, and
   got a false `no-valid-order` under snapshot isolation. Its inserts are now judged before its own deletes are applied.
 - **Test:** `OperationEffectsTest`.
+- **Cost.** None is known. The checker was not timed for this change alone.

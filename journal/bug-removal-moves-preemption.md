@@ -6,3 +6,4 @@
   preemption followed a commit, moved into that statement, and hit the window of a second bug.
 - **Fix:** the replays of a publication keep their locations. The finding's case now has the background thread.
 - **Test:** `NeededConditionTest.removalOfTheStepOfAPreemptionDoesNotMoveItToAnotherBug`.
+- **Cost:** None. The number of replays is unchanged.

@@ -5,3 +5,4 @@
 - **Cause:** `Preflight` counted only writes to files in that directory.
 - **Fix:** A new name or inode there counts too, except for `slow-disk` without the sandbox, which could hold nothing.
 - **Test:** `PreflightTest.storeThatOnlyRenamesFilesIntoItsDirectorySuitsPowerLoss`
+- **Cost:** None.

@@ -9,3 +9,5 @@
 **Fix.** The launcher gives the coordinator the umask 077. I rejected changing the mode of `--data` itself: it may be a mount point of another owner, or a directory that other programs use. Existing files keep their mode, so the changelog has an upgrade step.
 
 **Test.** `AdministrationIT.onlyItsOwnerCanReadTheDataOfAReplica`.
+
+**Cost.** File-level backups must run as the replica's user.

@@ -11,3 +11,4 @@
 - **Left.** A run that is lost in the last second of fuzzing still adds 10 s and its own length to the drain. On 400 cores, 1% of the runs took over 25 s.
 - **Tests.** `WorkPolicyTest.rerunInTheDrainLastsAsLongAsItsOwnRunWasHeardOf`, `rerunOfAStalledRunDoesNotExceedTheTimeLimitOfThatRun`.
   `PlacementTest.drainEndsEveryRunAndBoundsASeedWhoseLeaseReplyWasLost` expected the lease's age of 15 s for a run with a limit of 1 s, and now expects exactly the minimum of 10 s.
+- **Cost.** Format 6 stores one duration for each lost seed. In a drain, a rerun ends after that time.

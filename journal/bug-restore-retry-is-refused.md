@@ -5,3 +5,4 @@
 - **Fix:** The client draws an id for each restore, which the state keeps. A part with that id changes nothing and succeeds. Comparing the backup's hash instead
   would answer "Restored" to an operator who tries to roll a used cluster back.
 - **Test:** `RestorePartTest.restoreThatIsRepeatedAfterALostReplySucceeds`. It now passes an id, and also requires that a restore with another id is refused.
+- **Cost:** The state and the request have one more field.

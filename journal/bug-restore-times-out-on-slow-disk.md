@@ -5,3 +5,4 @@
 - **Cause:** The timeout grew only with the file's size, but each blob takes about five consecutive fsyncs.
 - **Fix:** It also grows by 5 s for each entry of the archive. A change of the leader still ends the wait at once.
 - **Test:** `LeaderTransportTest.timeoutOfARestoreGrowsWithTheNumberOfItsBlobs`.
+- **Cost:** A restore that hangs is reported up to 5 s later for each entry.

@@ -5,3 +5,4 @@
 - **Cause.** A sandboxed replay waits a quarter of `statement_timeout` for a due reply, and then records that wait as a sleep. The removal of the sleep therefore failed, with the case itself as its recording, until the publication's rounds ran out.
 - **Fix.** A replay that has restored the removed sleep, and is no smaller than the case, is no failure of that removal.
 - **Test.** `SeededShrinkTest.sleepThatEachReplayRestoresStaysInTheCase`.
+- **Cost.** Such a case keeps its sleep.

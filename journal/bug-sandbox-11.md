@@ -5,3 +5,4 @@
 - **Cause:** The prefix of a vector was written by `write` or `pwrite`, which have no flags.
 - **Fix:** The same call is executed with a shorter vector. The model also knows `RWF_NOAPPEND`.
 - **Test:** `DiskFaultTest`, and `RandomDiskTest.operationsWithShortWritesAgreeWithKernel`.
+- **Cost:** None. The number of calls is unchanged.

@@ -5,3 +5,4 @@
 - **Cause:** All modes were restored before any name.
 - **Fix:** All changes are undone in one pass, the latest first, so each is undone under the permissions that allowed it. The search for a file skips unreadable directories, and a recreated directory keeps its earlier changes of mode.
 - **Test:** `PlatformTest.powerLossOfAUserWithoutPrivilegesRestoresAProtectedDirectory`.
+- **Cost:** None is known. The undo was not timed.

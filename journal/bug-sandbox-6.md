@@ -5,3 +5,4 @@
 - **Cause:** `statfs` kept the type of the tmpfs that holds the files, and `/proc/mounts` listed `/tmp` as one.
 - **Fix:** Both show ext4 for everything but `/dev` and memory files. `/etc/mtab` and other links to the list of mounts lead to the emulated one. The device number stays, since an anonymous one is legal for a disk.
 - **Test:** `PowerLossTest.onlySharedMemoryIsOnATmpfs`.
+- **Cost:** None is known. The emulated calls were not timed.

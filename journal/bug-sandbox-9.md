@@ -5,3 +5,4 @@
 - **Cause:** The model reached a mapped file only by a name. `sync` and `syncfs` missed such stores too.
 - **Fix:** A file without a name is reached through a descriptor of one of the node's processes. Without one it can never be linked. Its first link counts as its creation.
 - **Test:** `PowerLossTest.completeLossLeavesOnlyWhatIsGuaranteed`, and `RandomDiskTest`.
+- **Cost:** A sync searches the node's descriptors for a mapped file without a name. It was not timed.

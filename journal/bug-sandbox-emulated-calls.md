@@ -17,3 +17,5 @@
 | A file that was opened after a reported writeback error reported it again. That hid the bug of reopening a file and repeating the sync. | It reports none. |
 | A store to a mapping did not make `fsync` commit the journal. | It does, because it changes the modification time. |
 | A durable truncation or hole kept its zeros in a sector, but lost an earlier write there. No such sector ever existed. | The page is durable. Two rows of `PowerLossTest` had expected the old state, which neither ext4 nor XFS [showed](sandbox-real-machine.md#a-comparison-with-ext4-and-xfs). |
+
+**Cost:** A waiter for such a lock wakes every 10 ms of virtual time. The changes were not timed.

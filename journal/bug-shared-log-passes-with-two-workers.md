@@ -7,3 +7,4 @@
   A report in a file that another build or program really shares is counted as excused.
 - **Rejected:** Putting the build into the 12 digits of the launcher's marker. Two launchers with equal digits would kill each other's processes.
 - **Test:** `CrashReportTest.reportInALogThatAnotherWorkerSharesIsFailureOrCounted`
+- **Cost:** A native target has one more variable, and a changed soft `RLIMIT_LOCKS`.

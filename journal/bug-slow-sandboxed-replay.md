@@ -9,3 +9,4 @@
 - **Open:** a sandboxed replay has no limit on its events, so a candidate in which two nodes exchange messages endlessly still takes minutes.
   A limit was not added without a finding that shows the delay: a shortened sleep would also make a retest miss a timer, and the time may be spent in a wait for a recovery instead.
 - **Tests:** `SpeculationTest.manyOutagesAndSleepsGoInChunksOnOneSlot`, and for the open part `SandboxSleeperTest`.
+- **Cost:** A sandboxed finding with faults uploads more checkpoints.

@@ -24,3 +24,7 @@ A trace of each replay, on four cores, showed where a run of 250 s went.
 - **Result:** 170 s, with a case of the same 189 operations. The first successful second attempt on fresh instances took 40 s instead of 110, and the publication about 95 s. That is one run of each version, and both depend on chance.
 - **Left:** the publication's 9,000 replays, of which the claim of 1-minimality needs 25 for each of 190 removals.
 - **Test:** `PublicationProgressTest.fewFreshMissesOfALongScheduleDoNotRepeatItsReduction`. The end at small gains has no test of its own.
+
+## Cost
+
+A retry or a label can wait until the last 2 minutes of fuzzing.

@@ -9,3 +9,5 @@
 **Fix.** A split that takes all cases which one of the merged groups has contributed also takes that group's other findings and its cause keys. Entries of format 5 keep the old rule.
 
 **Test.** `WaiverEditTest.splitOfAllMergedCasesUndoesTheMerge`.
+
+**Cost.** None. Logged entries of format 5 keep the old rule.

@@ -9,3 +9,4 @@
 - **Second fix:** A thread may make no call between the jump and the buffer. At its exit, the stack is now unwound. The return address of a live handler is the first word of its signal frame, so a function
   whose frame spans that word proves the signal frame stale. If the unwinding fails, as without call frame information, the exit still counts as the fault.
 - **Wrong test:** `deliberateExitDirectlyAfterAJumpIsCounted` had failed as expected only because the test's parser rejects a key with hyphens. It now uses the key `jumpexit`.
+- **Cost:** After a handled fault, each intercepted call of that thread searches its stack until the fault is forgotten. It was not timed.

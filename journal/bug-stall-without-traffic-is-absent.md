@@ -6,3 +6,4 @@
 - **Fix:** In a run without any message on a link, each stall records that as its effect. Such a replay has not executed the trigger, like one that misses a preemption, unless the stored run had no message either.
 - **Test:** `FaultReplayTest.stallRecordsThatNoLinkHadAMessage` on real servers, and `SeededRetestTest.stallShowsAFixOnlyOnABuildWithLinkTraffic`.
 - **Left:** Nodes that use TCP for only some messages still count as having traffic. `doctor` tests for that.
+- **Cost:** A fix that removes all messages gives exit code 3 until its case lapses or is muted.

@@ -9,3 +9,5 @@
 **Fix.** 499 and 408 are `unavailable`, so the client repeats the request.
 
 **Test.** `JsonErrorHandlerTest`.
+
+**Cost.** None.

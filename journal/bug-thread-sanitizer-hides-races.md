@@ -12,3 +12,5 @@
 **The same mistake.** Every function named `mi_*`, `tc_*`, `je_*`, `tcache_*` or `arena_get*` counted as an allocator's, and so all of MyISAM. These prefixes now count only in a binary that has the allocator.
 
 **Test.** `LanguagePreemptionTest.threadSanitizerHidesNoMutex` and `threadSanitizerHidesNoAtomicOperation`, and `CodeRoleTest`. Only GCC's runtime was run.
+
+**Cost.** `libtsan` is read for such a build. It was not timed.

@@ -5,3 +5,4 @@
 - **Cause.** The suffix came from the first fault of the schedule.
 - **Fix.** It lists each distinct role: "faults at a follower and the leader". If a later role is unknown, it says "first fault at".
 - **Test.** `CauseFormatterTest.titleNamesTheRoleOfEachFault`.
+- **Cost.** Such titles are longer.

@@ -6,3 +6,4 @@
   key's first version. A correct engine then finds no row, writes nothing and detects no conflict, so the phenomenon stayed without the bug, and only with the delete.
 - **Fix:** a committed `DELETE` of a key that cannot have had a row is no write. That rule existed for range deletes. The three cases of that campaign now have one cause.
 - **Test:** `IneffectiveWriteTest.deleteWritesOnlyKeysThatMayHaveARow`.
+- **Cost:** None.

@@ -5,3 +5,4 @@
 - **Cause.** The removal of a race also removed the step's delay, so the replay awaited the reply before it ended the fault.
 - **Fix.** An unraced step keeps its delay if a fault starts or ends before its reply.
 - **Test.** `EditTest.unracedStatementStaysBlockedOnlyAcrossAFaultStep`.
+- **Cost.** None. The number of replays is unchanged.

@@ -9,3 +9,5 @@
 **Fix.** A 401 ends a download only once the latest request to every replica has failed.
 
 **Test.** `BundleDownloadTest.refusedTokenEndsTheDownloadOnlyIfNoReplicaServesIt`.
+
+**Cost.** A download with a wrong token asks every replica before it fails.

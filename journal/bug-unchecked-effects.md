@@ -10,3 +10,4 @@
 - **Still unchecked:** a reply that some version of another transaction explains, however stale.
 - **Also fixed:** the verifier rejected a true `no-valid-order` for a `DELETE` that counted a row of a key without any put, if a range delete covered that key. It now ignores range deletes of such keys, as the checker does.
 - **Test:** `OperationEffectsTest`, with both sides of each rule, and the [engine oracle](checker-engine-oracle.md).
+- **Cost:** The checker makes one more pass over these replies. All changes together left `check` at 1.1 s for 500,000 operations.

@@ -10,3 +10,4 @@
 - **Third attempt:** If a run with preemptions was native for that reason, the coordinator needs 2,500 operations in sandboxed runs with preemptions. Once the ordinary runs have their floor, the extension requests only those.
   The tester's store had a finding after 3 minutes, in the first such run (one campaign, on one loaded core).
 - **Test:** `FuzzingExtensionTest.preemptionRunsThatMissedTheSandboxAreRepeatedUpToTheFloor`, `FuzzingExtensionTest.undecidedCheckOfTheSandboxIsExtendedUntilItsResult`, `ModeSelectorTest.runThatDidNotWaitForTheCheckIsCountedAndMadeUpFor`
+- **Cost:** A campaign of 60 s on a correct build with a slow sandboxed start took 383 s on one loaded core.

@@ -7,3 +7,4 @@
 - **Regression:** A muted provisional group can hold two bugs. Unmuting one withdrew the whole muting, as a model tester suspected. Now only the findings with the covering cause count (`WaiverEditTest.unmutingOneCauseOfAMutedProvisionalGroupKeepsTheOther`).
 - **Rejected:** Refusing the command and naming the other group. Two groups with one key can cover each other, and neither could then be unmuted.
 - **Tests:** `MutedRaceTest.unmutingAFormThatHasNotJoinedTheMutedGroupFailsIt` and `unmutingASecondRaceKeepsTheMutingOfTheFirst`.
+- **Cost:** Unmuting one form of a race also unmutes the form that covers it.

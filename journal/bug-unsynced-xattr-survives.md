@@ -5,3 +5,4 @@
 - **Cause:** The model logged no change of an attribute.
 - **Fix:** Such a change is an entry of the journal, as `chmod` is: `fsync` commits it, and `fdatasync` does not. Snapshots restore the attributes too.
 - **Test:** `PowerLossTest.extendedAttributeIsDurableWithItsJournalEntry`.
+- **Cost:** Each change of an attribute is one more entry of the model's journal. It was not timed.

@@ -11,3 +11,4 @@
   Only the variable names and the option names of format 5 count now (`SecretsTest.onlyABuildOfFormat5MayInheritAMode`).
 - **Left:** A value of over eight letters looks like a credential, and leaves the build's id equal. Doubting it would give exit code 3 to upgraded campaigns with a real token, for each old bug that the newer search finds.
 - **Tests:** `CompareTaskTest.buildWithAnUnrecordedModeHasOnlyTheBugsThatItsCampaignFound`. `CredentialVariablesTest.buildOfThePreviousReleaseDoesNotGetAChangedValue` now has a long value, and is expected to fail.
+- **Cost:** The first `run` after an upgrade can exit with 3 if a short option has changed.

@@ -21,3 +21,4 @@ The tester also showed that a waived build ran with its own timeout and limits, 
   A retest under other limits or another timeout now ends it (`GroupEvidenceTest.declaredLimitStillAllowsAnErrorAfterItsRejectionIsArchived`).
 - [Fixed later](bug-lower-timeout-voids-waiver.md): a stored build gets the tested timeout for every type of failure, so after a lower `statement_timeout` a slow control hangs before its anomaly, and the campaign exits with 3.
   The larger timeout would do for all but hangs. A slot opens a stored build before it knows the failure, and triage replays all types on the same instances.
+- **Cost.** After an edit of `limits` or a timeout, error replies and hangs are retested.

@@ -9,3 +9,5 @@
 **Fix.** A failure of the serial run is another failure. It is uploaded, and judged by its own cause.
 
 **Test.** `RetestTest.failureOfTheSerialRunsOwnReadIsAnotherFailure`.
+
+**Cost.** Such a failure is uploaded and reduced as a finding of its own.

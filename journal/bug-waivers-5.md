@@ -9,3 +9,5 @@
 **Fix.** The latest campaign that shows the destination must not have ended the muting. The same edit had a second hole: a muting that listed a deleted finding of the source survived a merge into an unmuted group. It is now withdrawn.
 
 **Test.** `WaiverEditTest.mergeMutesOnlyWhileTheMutingOfTheDestinationLasts` and `mergeIntoAnUnmutedGroupWithdrawsTheMutingOfADeletedCase`, `GroupEditSimulationTest`.
+
+**Cost.** A group that is merged into a fixed one needs its own muting.

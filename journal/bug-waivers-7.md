@@ -9,3 +9,5 @@
 **Fix.** The rule is reversed: a trigger that the build does not execute is undecidable, and so is a serial run whose only failing transactions are refused. It stays unusable if the host lacks ptrace, or if the build misses commits or aborts a transaction without concurrency. An error that nothing excuses is a failure before either applies.
 
 **Test.** `RetestTest.buildThatRefusesTheTriggerIsLeftToFuzzing`, and `buildThatAbortsEveryCommitIsNotLeftToFuzzing` for the other side. `AbsenceTest.buildWithoutPausePointsDoesNotExecuteTheTrigger` required that such a retest is not undecidable, which was the bug; it still requires that it is inconclusive.
+
+**Cost.** Such a case lapses without a replay that shows its fix.

@@ -9,3 +9,5 @@
 **Fix.** Every build gets only values that it lists, by the rule that already applied to stored ones. The control keeps the recorded value. I rejected skipping such a retest: a rare bug that does not depend on the setting would lapse after an unrelated edit of the list.
 
 **Test.** `ChangedCampaignTest.groupStaysAbsentAfterTheBuildDropsAValueOfASetting`. It expected that the dropped value fails to start, and now expects replays.
+
+**Cost.** A case whose value has left the list is retested under another value.

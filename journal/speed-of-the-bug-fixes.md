@@ -92,7 +92,7 @@ Other runs did not finish in 100 s. A thread dump shows the cause, which is stil
 
 ## Other costs of the fixes after a283c2e9
 
-No cost was measured for a fix that neither this table nor its own entry names.
+Each bug's entry states the cost of its fix. A cost without a figure was derived from the change, and not measured.
 
 | fix | cost |
 | --- | --- |
