@@ -2,10 +2,13 @@ package isofarm.shrinker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.config.ConsistencyModel;
 import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.finding.Counterexample;
 import isofarm.history.finding.Finding;
+import isofarm.history.finding.RunOrigin;
+import isofarm.history.proof.Anomaly;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Action.Preempt;
 import isofarm.history.step.Action.Repeat;
@@ -13,9 +16,11 @@ import isofarm.history.step.Action.Seed;
 import isofarm.history.step.Action.Sleep;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.history.step.Suspension;
+import isofarm.history.step.Verb;
 import isofarm.standin.engine.Bug;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +64,10 @@ class BackgroundConversionTest {
 
   /** Returns a build whose background thread has the same locations in each step. */
   private Replayer createReplayer(Predicate<List<Step>> isBugOn) {
-    Replayer engine = build.failWhen((schedule, mode) -> isBugOn.test(schedule));
+    return addLocations(build.failWhen((schedule, mode) -> isBugOn.test(schedule)));
+  }
+
+  private Replayer addLocations(Replayer engine) {
     List<Preempt> locations =
         IntStream.range(0, LOCATION_COUNT)
             .mapToObj(number -> new Preempt(1, formatLocation(number), 1, true, List.of()))
@@ -172,6 +180,91 @@ class BackgroundConversionTest {
   void raceThatNeedsTwoSuspensionsIsConverted() throws Exception {
     assertThat(findReducedLocations(createShrinker(steps -> listLocations(steps).size() == 2)))
         .isPresent();
+  }
+
+  /**
+   * Returns a correct build on which {@code session} reads nil for {@code key} if {@code isStale}.
+   */
+  private Replayer createStaleReader(int session, String key, Predicate<List<Step>> isStale) {
+    InMemoryBuild correct = build.withoutBugs();
+    return addLocations(
+        new SynchronousReplayer(
+            (schedule, mode) ->
+                correct
+                    .replaySchedule(schedule, mode)
+                    .join()
+                    .mapSteps(
+                        steps -> isStale.test(schedule) ? hideKey(steps, session, key) : steps)));
+  }
+
+  private static List<Step> hideKey(List<Step> steps, int session, String key) {
+    return steps.stream()
+        .map(
+            step ->
+                step.session() == session && step.action().equals(new Request(Verb.GET, key, ""))
+                    ? new Step(session, step.action(), Reply.NIL, 0)
+                    : step)
+        .toList();
+  }
+
+  /** Returns a long fork in which session 3 misses y, and session 4 misses x. */
+  private Finding recordTwoStaleReads() {
+    String script =
+        Scripts.createFiller("key", 2_000)
+            + "1 PUT x 1; 1 COMMIT; 2 PUT y 2; 2 COMMIT\n"
+            + "3 GET x; 3 GET y; 3 COMMIT; 4 GET y; 4 GET x; 4 COMMIT";
+    List<Step> correct =
+        build.withoutBugs().recordSteps(Scripts.parseScript(script, build.getIsolation()));
+    List<Step> steps = hideKey(hideKey(correct, 3, "y"), 4, "x");
+    Anomaly fork = build.findAnomalies(steps).get(0);
+    assertThat(fork.anomaly()).isEqualTo("long-fork");
+    RunOrigin origin = finding.origin();
+    return new Finding(
+        new RunOrigin(
+            origin.seed(),
+            origin.parameters(),
+            origin.build(),
+            origin.target(),
+            origin.isolation(),
+            ConsistencyModel.STRONG_SNAPSHOT_ISOLATION),
+        new Counterexample(steps, fork));
+  }
+
+  private Optional<List<String>> reduceTwoStaleReads(Replayer tested, Replayer... waived)
+      throws Exception {
+    Finding fork = recordTwoStaleReads();
+    Shrinker shrinker = Shrunk.createShrinker(fork, tested, ShrinkListener.NONE);
+    shrinker.setSandboxCheck(() -> true);
+    shrinker.setWaivedBuilds(List.of(waived));
+    return shrinker
+        .reduceFinding(fork.counterexample(), 0)
+        .map(reduced -> listLocations(reduced.counterexample().steps()));
+  }
+
+  @Test
+  void raceThatRepeatsOneOfTwoStaleReadsIsUsed() throws Exception {
+    assertThat(reduceTwoStaleReads(createStaleReader(3, "y", isSuspendedAt(17))))
+        .contains(List.of(formatLocation(17)));
+  }
+
+  @Test
+  void raceThatMakesAnotherReadStaleIsNotUsed() throws Exception {
+    assertThat(reduceTwoStaleReads(createStaleReader(3, "x", isSuspendedAt(17)))).isEmpty();
+  }
+
+  @Test
+  void waivedRaceThatRepeatsOneOfTwoStaleReadsIsNotUsed() throws Exception {
+    Replayer waived = createStaleReader(3, "y", isSuspendedAt(3));
+
+    assertThat(reduceTwoStaleReads(createStaleReader(3, "y", isSuspendedAt(3)), waived)).isEmpty();
+  }
+
+  @Test
+  void staleReadThatTheHistoryRepeatsWithoutARaceIsNotAttributedToOne() throws Exception {
+    Predicate<List<Step>> isHistory = steps -> steps.size() >= 10_000;
+
+    assertThat(reduceTwoStaleReads(createStaleReader(3, "y", isSuspendedAt(3).or(isHistory))))
+        .isEmpty();
   }
 
   /** Returns a lost update under the sandbox seed 7. */

@@ -1,5 +1,6 @@
 package isofarm.shrinker.slice;
 
+import isofarm.execution.replay.Replay;
 import isofarm.execution.replay.Replayer;
 import isofarm.history.proof.Anomaly;
 import isofarm.history.step.Action;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Two bugs of one build can both give that anomaly. The finding must not then pass as the one
  * that a waived build has, so a hit that fails there too is used only if the search finds no other,
  * and if the {@link ConversionControl} accepts it.
+ *
+ * <p>If no window gives the whole failure, a <em>partial hit</em> with one of its stale reads takes
+ * its place. An added bug can have caused the rest of the proof, so no waived build may have it.
  */
 public final class BackgroundConversion {
   /** A miss must not hold the drain. Each later attempt tries other locations and more volume. */
@@ -50,6 +54,9 @@ public final class BackgroundConversion {
   private static final int ORDER_COUNT = 8;
 
   private static final int MIN_IDLE_SLOT_COUNT = 2;
+
+  /** The partial hits that are replayed on the waived builds. */
+  private static final int MAX_PARTIAL_HIT_COUNT = 16;
 
   // The total weights of the kinds of window.
   private static final double STALE_READ_WEIGHT = 8;
@@ -103,6 +110,10 @@ public final class BackgroundConversion {
     private final Duration timeLimit;
     private final ProofSlice proof;
     private final Schedule narrow;
+    private final ObservationMatcher matcher;
+
+    /** In the order of the searches, so that the simplest trigger and the witnesses come first. */
+    private final List<Recording> partialHits = new ArrayList<>();
 
     /** Null while the search tries no suspension, and for a sandboxed finding. */
     private @Nullable SerialControl control;
@@ -117,6 +128,7 @@ public final class BackgroundConversion {
       this.finding = finding;
       proof = new ProofSlice(finding);
       narrow = proof.createSlice(Reads.CITED);
+      matcher = new ObservationMatcher(context.model(), finding, proof);
     }
 
     /** A bug that needs only a timer or background work must not get the case of a race. */
@@ -133,11 +145,30 @@ public final class BackgroundConversion {
                 ? findSuspension()
                 : findSuspensionWithControl();
       }
-      return hit.isPresent()
-              || waivedHit == null
-              || !waivers.acceptsHit(context, finding, waivedHit)
-          ? hit
-          : Optional.of(waivedHit);
+      if (hit.isPresent()) {
+        return hit;
+      }
+      return waivedHit != null && waivers.acceptsHit(context, finding, waivedHit)
+          ? Optional.of(waivedHit)
+          : findPartialHit();
+    }
+
+    private Optional<Recording> findPartialHit() throws InterruptedException {
+      for (Recording hit : partialHits) {
+        if (context.passesOnBaseline(hit) && waivers.listFailingBuilds(context, hit).isEmpty()) {
+          return Optional.of(hit);
+        }
+      }
+      return Optional.empty();
+    }
+
+    /** A block keeps its whole proof, since it has a statistical path. */
+    private Optional<Recording> matchTrace(Schedule schedule, Replay trace) {
+      Optional<Recording> hit = matcher.matchTrace(schedule, trace);
+      if (hit.isEmpty() && !finding.isRepeated() && partialHits.size() < MAX_PARTIAL_HIT_COUNT) {
+        matcher.matchSingleStaleRead(schedule, trace).ifPresent(partialHits::add);
+      }
+      return hit;
     }
 
     private Optional<Recording> findSuspensionWithControl() throws InterruptedException {
@@ -145,9 +176,16 @@ public final class BackgroundConversion {
       try (SerialControl started = new SerialControl(context.model(), finding, replayer)) {
         control = started;
         // With fewer slots, the control would take the time of the search.
-        return replayer.countIdleSlots() < MIN_IDLE_SLOT_COUNT && started.awaitFailure()
-            ? Optional.empty()
-            : findSuspension();
+        Optional<Recording> hit =
+            replayer.countIdleSlots() < MIN_IDLE_SLOT_COUNT && started.awaitFailure()
+                ? Optional.empty()
+                : findSuspension();
+        if (hit.isEmpty()
+            && !partialHits.isEmpty()
+            && (started.awaitFailure() || started.awaitStaleRead(matcher))) {
+          partialHits.clear();
+        }
+        return hit;
       }
     }
 
@@ -185,9 +223,7 @@ public final class BackgroundConversion {
                   && (clock.getAsLong() - endNanos < 0
                       || (waivedHit != null
                           && replayCount < MIN_WAIVED_REPLAY_COUNT / limitDivisor));
-      SuspensionSearch search =
-          new SuspensionSearch(
-              context, new ObservationMatcher(context.model(), finding, proof), windows, hasBudget);
+      SuspensionSearch search = new SuspensionSearch(context, this::matchTrace, windows, hasBudget);
       for (Optional<Recording> hit = search.findNextHit();
           hit.isPresent() && (control == null || !control.awaitFailure());
           hit = search.findNextHit()) {

@@ -15,6 +15,8 @@ import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
 import isofarm.shrinker.trial.Oracle;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a replay of a {@link ProofSlice} fails as {@code finding} did. It must have the
@@ -28,12 +30,58 @@ record ObservationMatcher(ConsistencyModel model, Recording finding, ProofSlice 
   public Optional<Recording> matchTrace(Schedule schedule, Replay trace) {
     return new FailureMatcher(model, finding, Criterion.SAME_KEY)
         .matchTrace(schedule, trace)
-        .filter(hit -> hasSameWitnesses(hit.schedule()))
+        .filter(hit -> hasSameWitnesses(hit.schedule(), stale -> true))
         .flatMap(
             hit ->
                 new FailureMatcher(model, finding, Criterion.OWN_PROOF)
                     .matchTrace(schedule, trace)
                     .or(() -> Optional.of(hit).filter(this::hasSameObservations)));
+  }
+
+  /**
+   * Returns an anomaly that rests on one of the proof's stale reads, whatever the other cited reads
+   * see. One lost race can make many reads stale, and no window may repeat them all.
+   */
+  Optional<Recording> matchSingleStaleRead(Schedule schedule, Replay trace) {
+    return new FailureMatcher(model, finding, Criterion.SAME_KEY)
+        .matchTrace(schedule, trace)
+        .filter(
+            hit ->
+                streamRepeatedStaleReads(hit.schedule())
+                    .anyMatch(
+                        stale ->
+                            citesRead(hit, stale.cited())
+                                && hasSameWitnesses(hit.schedule(), stale::equals)));
+  }
+
+  /** Returns the proof's stale reads that miss the same earlier commit in {@code recorded}. */
+  Stream<StaleRead> streamRepeatedStaleReads(Schedule recorded) {
+    Transactions replayed = Transactions.splitSteps(recorded.getSteps());
+    return proof.listStaleReads().stream()
+        .filter(
+            stale -> {
+              Transaction writer =
+                  replayed.findTransaction(findIndex(recorded, stale.writer().id()));
+              return writer != null
+                  && writer.isCommitted()
+                  && writer.endIndex() < findIndex(recorded, (int) stale.cited().transaction())
+                  && findStep(recorded, getStepIndex(stale.cited())).isPresent()
+                  && seesSameWrites(stale.cited(), recorded, replayed);
+            });
+  }
+
+  private boolean citesRead(Recording hit, Observation read) {
+    Transactions replayed = Transactions.splitSteps(hit.schedule().getSteps());
+    int readIndex = findIndex(hit.schedule(), getStepIndex(read));
+    return hit.failure().proof().listEvidence().stream()
+        .anyMatch(
+            each ->
+                each.key().equals(read.key())
+                    && replayed.getStatement(each).stepIndex() == readIndex);
+  }
+
+  private int getStepIndex(Observation cited) {
+    return proof.getTransactions().getStatement(cited).stepIndex();
   }
 
   static boolean hasResult(Step read) {
@@ -42,8 +90,9 @@ record ObservationMatcher(ConsistencyModel model, Recording finding, ProofSlice 
         || read.reply().equals(Reply.NIL);
   }
 
-  private boolean hasSameWitnesses(Schedule recorded) {
+  private boolean hasSameWitnesses(Schedule recorded, Predicate<StaleRead> isSelected) {
     return proof.getWitnesses().entrySet().stream()
+        .filter(witness -> isSelected.test(witness.getValue()))
         .allMatch(
             witness ->
                 findStep(recorded, witness.getKey())
@@ -72,8 +121,7 @@ record ObservationMatcher(ConsistencyModel model, Recording finding, ProofSlice 
   }
 
   private boolean seesSameWrites(Observation cited, Schedule recorded, Transactions replayed) {
-    Optional<Step> read =
-        findStep(recorded, proof.getTransactions().getStatement(cited).stepIndex());
+    Optional<Step> read = findStep(recorded, getStepIndex(cited));
     if (read.filter(ObservationMatcher::hasResult).isEmpty()) {
       return read.isEmpty();
     }

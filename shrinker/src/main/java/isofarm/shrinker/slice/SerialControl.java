@@ -12,6 +12,7 @@ import isofarm.shrinker.schedule.Schedule;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import isofarm.shrinker.trial.FailureMatcher;
 import isofarm.shrinker.trial.FailureMatcher.Criterion;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
@@ -49,26 +50,40 @@ final class SerialControl implements AutoCloseable {
   /** Returns whether the replay has ended, and has the finding's own proof. */
   boolean hasFailed() {
     if (hasOwnProof == null && replay.isDone()) {
-      hasOwnProof = matchReplay();
+      hasOwnProof = findReplay().flatMap(each -> matcher.matchReplay(schedule, each)).isPresent();
     }
     return hasOwnProof != null && hasOwnProof;
   }
 
   /** Waits for the replay, and returns {@link #hasFailed}. */
   boolean awaitFailure() throws InterruptedException {
-    CountDownLatch end = new CountDownLatch(1);
-    var unused = replay.whenComplete((result, exception) -> end.countDown());
-    end.await();
+    awaitEnd();
     return hasFailed();
   }
 
-  private boolean matchReplay() {
+  /** Waits for the replay, and returns whether it has a stale read of the finding's proof. */
+  boolean awaitStaleRead(ObservationMatcher observations) throws InterruptedException {
+    awaitEnd();
+    return findReplay().map(schedule::mapReplay).stream()
+        .flatMap(observations::streamRepeatedStaleReads)
+        .findAny()
+        .isPresent();
+  }
+
+  private void awaitEnd() throws InterruptedException {
+    CountDownLatch end = new CountDownLatch(1);
+    var unused = replay.whenComplete((result, exception) -> end.countDown());
+    end.await();
+  }
+
+  private Optional<Replay> findReplay() {
     try {
-      return matcher.matchReplay(schedule, replay.join()).isPresent();
+      return Optional.of(replay.join());
     } catch (CompletionException e) {
       if (e.getCause() instanceof InvalidInputException
           || e.getCause() instanceof InconclusiveException) {
-        return false; // The sandbox cannot serve the whole history, but may serve a slice.
+        // The sandbox cannot serve the whole history, but may serve a slice.
+        return Optional.empty();
       }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

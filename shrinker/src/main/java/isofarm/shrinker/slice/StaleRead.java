@@ -16,18 +16,20 @@ import java.util.OptionalInt;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A read or an append that has missed an earlier commit. Most proofs have one, however long their
  * cycle is. This only guides a search, so it ignores savepoints.
  *
- * @param value what the cited read returned
+ * @param cited the read that shows the miss
  * @param readIndex the step of that read or append
- * @param write the last write of {@code writer} on {@code key}
+ * @param write the last write of {@code writer} on the key
  */
-record StaleRead(
-    String key, @Nullable String value, int readIndex, Transaction writer, Request write) {
+record StaleRead(Observation cited, int readIndex, Transaction writer, Request write) {
+  String key() {
+    return cited.key();
+  }
+
   /** Returns the committed writers of {@code key}, in the order of their ends. */
   static List<Transaction> listWriters(Transactions transactions, String key) {
     return transactions.listTransactions().stream()
@@ -63,8 +65,7 @@ record StaleRead(
           ? value == null || !value.contains(last.second())
           : value != null && (appends.isEmpty() || value.length() > sumLengths(appends))) {
         int readIndex = appends.isEmpty() ? citedIndex : appends.get(0).stepIndex();
-        return Optional.of(
-            new StaleRead(read.key(), value, readIndex, writers.get(position), last));
+        return Optional.of(new StaleRead(read, readIndex, writers.get(position), last));
       } else if (!writes.stream().allMatch(StaleRead::isAppend)) {
         break;
       }
@@ -100,13 +101,14 @@ record StaleRead(
    * @param isVisible whether to return those of a write that the cited read shows, or of another
    */
   IntStream streamEarlierCommits(List<Step> slice, int endIndex, boolean isVisible) {
+    String value = cited.value();
     return IntStream.range(0, endIndex)
         .filter(index -> slice.get(index).isOperation())
         .filter(
             index -> {
               Request request = slice.get(index).request();
               return request.verb().isWrite()
-                  && request.coversKey(key)
+                  && request.coversKey(key())
                   && isVisible
                       == (value != null
                           && request.verb().carriesValue()
@@ -118,7 +120,7 @@ record StaleRead(
 
   /** Returns whether the reply of {@code read} shows the write. */
   boolean isVisibleIn(Step read) {
-    Stream<String> values = InitialValues.streamReadValues(read, key);
+    Stream<String> values = InitialValues.streamReadValues(read, key());
     return write.verb().carriesValue()
         ? values.anyMatch(each -> each.contains(write.second()))
         : values.findAny().isEmpty();
@@ -133,7 +135,7 @@ record StaleRead(
     int overwriteIndex =
         transactions.listTransactions().stream()
             .filter(each -> each.endIndex() > writer.endIndex() && each.isCommitted())
-            .filter(each -> !listWrites(each, key).stream().allMatch(StaleRead::isAppend))
+            .filter(each -> !listWrites(each, key()).stream().allMatch(StaleRead::isAppend))
             .mapToInt(Transaction::endIndex)
             .min()
             .orElse(history.size());
@@ -141,7 +143,7 @@ record StaleRead(
     for (Transaction reader : transactions.listTransactions()) {
       if (reader.id() <= writer.endIndex()
           || reader.stepIndexes().contains(readIndex)
-          || !listWrites(reader, key).isEmpty()) {
+          || !listWrites(reader, key()).isEmpty()) {
         continue;
       }
       reader.operations().stream()
@@ -162,7 +164,7 @@ record StaleRead(
 
   private boolean isCompleteRead(Step step) {
     return step.request().verb().isRead()
-        && step.request().coversKey(key)
+        && step.request().coversKey(key())
         && !step.request().getScanOptions().hasLimit()
         && ObservationMatcher.hasResult(step);
   }
