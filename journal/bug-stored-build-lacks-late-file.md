@@ -38,9 +38,9 @@ With the crash, the groups had the same three results, but that target did too l
 - An unopened file that the manifest lists by its hash is linked, and a worker that kept the build open read its next version. The check for changed files after each task now covers these links, so the task is repeated without the file.
   A copy would also have duplicated secret and very large files. The test is `openCopyNoticesTheReplacementOfALinkedFile`.
 
-**The working directory itself is not checked,** and neither are those above it. A model tester staged a version with equal code and another table, and installed it by `mv`. That is the open bug renamed-working-directory.
-It is a regression of this fix: the same nights gave exit code 1 before it, and give 0 now.
+**The working directory itself is not checked,** and neither are those above it. A model tester staged a version with equal code and another table, and installed it by `mv`. That was the bug renamed-working-directory.
+It is a regression of this fix: the same nights gave exit code 1 before it, and 0 with it.
 The rule for subdirectories would withhold all late data whenever the working directory and its parent have each gained an entry, which is the usual case.
-The sound fix for both is to store the inode numbers of the directories with the submission, outside the manifest. That needs a new field in the API and in the state, and was not built.
+[Digests in the submission](bug-renamed-working-directory.md) have since replaced all these rules on times. What stays open is a file whose content has changed, which is stored nowhere.
 
-**Tests.** `ImplicitBundleTest.storedBuildGetsOnlyTheUnrecordedDataThatPredatesItsSubmission`, `storedBuildGetsNoDataOfAnotherBuildThatPredatesItsSubmission`, and `CompareTaskTest.absenceCountsOnlyIfTheStoredBuildStillFailsItsOwnCase`.
+**Tests.** `ImplicitBundleTest.storedBuildGetsOnlyTheUnrecordedDataOfItsSubmission`, and `CompareTaskTest.absenceCountsOnlyIfTheStoredBuildStillFailsItsOwnCase`.

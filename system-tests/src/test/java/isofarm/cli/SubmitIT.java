@@ -251,7 +251,7 @@ class SubmitIT {
   @Test
   void archiveOfTheProjectIsUploadedWithoutTheCampaignFile() throws Exception {
     Campaign campaign = writeLargeBuild();
-    String expectedHash = BundleUpload.uploadBundle(client, campaign.target());
+    String expectedHash = BundleUpload.uploadBundle(client, campaign.target()).hash();
     Files.writeString(
         campaignFile, Files.readString(campaignFile).replace("build}", "build.tar.zst}"));
     Files.copy(campaignFile, root.resolve("build/nightly.yaml"));
@@ -259,20 +259,21 @@ class SubmitIT {
 
     assertThat(
             BundleUpload.uploadBundle(
-                client, CampaignFile.readCampaign(campaignFile).target(), campaignFile))
+                    client, CampaignFile.readCampaign(campaignFile).target(), campaignFile)
+                .hash())
         .isEqualTo(expectedHash);
   }
 
   @Test
   void similarBuildIsUploadedAsADelta() throws Exception {
     Campaign campaign = writeLargeBuild();
-    String firstHash = BundleUpload.uploadBundle(client, campaign.target());
+    String firstHash = BundleUpload.uploadBundle(client, campaign.target()).hash();
     client.submitCampaign(new Submission("first", campaign, 1, firstHash, false, false));
     Files.writeString(root.resolve("build/added"), "shifts every later byte");
 
     String hash;
     try (TrafficLog log = TrafficLog.openLog(root.resolve("traffic"))) {
-      hash = BundleUpload.uploadBundle(client.withTrafficLog(log), campaign.target());
+      hash = BundleUpload.uploadBundle(client.withTrafficLog(log), campaign.target()).hash();
     }
 
     assertThat(Files.readAllLines(root.resolve("traffic")))
@@ -300,7 +301,7 @@ class SubmitIT {
     client.uploadBundle(hash, archive);
     client.submitCampaign(new Submission("first", campaign, 1, hash, false, false));
 
-    assertThat(BundleUpload.uploadBundle(client, campaign.target())).isEqualTo(hash);
+    assertThat(BundleUpload.uploadBundle(client, campaign.target()).hash()).isEqualTo(hash);
   }
 
   @Test

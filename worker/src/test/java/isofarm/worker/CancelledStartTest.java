@@ -153,7 +153,8 @@ class CancelledStartTest {
               "0".repeat(64),
               null,
               List.of(),
-              own.submittedAt());
+              own.submittedAt(),
+              "");
         };
     Task leased = isSeed ? task : new Task.Replay(1, "c1", 2, 1, new byte[0]);
 

@@ -105,7 +105,8 @@ class GracePeriodTest {
                 "0".repeat(64),
                 null,
                 List.of(),
-                baseline.submittedAt());
+                baseline.submittedAt(),
+                "");
           };
       try (SlotBuilds builds =
           new SlotBuilds(

@@ -1,5 +1,8 @@
 package isofarm.api.campaign;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param baselineId the id of the definition of the build to compare with: that of an earlier
  *     campaign, or {@code id} with {@link #BASELINE_SUFFIX} if the campaign file names a baseline
  * @param waivedIds the definitions of the other builds that had a waiver at the start, oldest first
+ * @param dataDigests see {@link Submission}
  */
 public record CampaignDefinition(
     String id,
@@ -25,7 +29,9 @@ public record CampaignDefinition(
     @Nullable String bundleHash,
     @Nullable String baselineId,
     List<String> waivedIds,
-    Instant submittedAt) {
+    Instant submittedAt,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String dataDigests) {
   public static final String BASELINE_SUFFIX = "-baseline";
   private static final int BUILD_ID_DIGIT_COUNT = 16;
 

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param restricted whether it came with the submit token. The coordinator sets it
  * @param followsBaseline whether the campaigns of the name that have this {@code baseline} test
  *     successive builds, and not branches. A fix in one then ends the baseline's waiver of that bug
+ * @param dataDigests those of the data files that the implicit bundles lack, which a stored build
+ *     gets while they are unchanged. They are no part of a build's id
  */
 public record Submission(
     String idempotencyKey,
@@ -39,7 +41,9 @@ public record Submission(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<FailOn> failOn,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean restricted,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean followsBaseline) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean followsBaseline,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        String dataDigests) {
   /**
    * As a campaign's {@code webhook}, this stands for the URL in the leader's environment variable
    * of the same name. That keeps the URL out of the data directory.
@@ -66,7 +70,8 @@ public record Submission(
         false,
         List.of(),
         false,
-        false);
+        false,
+        "");
   }
 
   /** Creates a submission without a baseline bundle. */
@@ -92,7 +97,24 @@ public record Submission(
         awaited,
         failOn,
         isRestricted,
-        followsBaseline);
+        followsBaseline,
+        dataDigests);
+  }
+
+  public Submission withDataDigests(String newDataDigests) {
+    return new Submission(
+        idempotencyKey,
+        campaign,
+        baseSeed,
+        bundleHash,
+        queued,
+        resume,
+        baselineBundleHash,
+        awaited,
+        failOn,
+        restricted,
+        followsBaseline,
+        newDataDigests);
   }
 
   /** The admin token and the submit token each have their own idempotency keys. */

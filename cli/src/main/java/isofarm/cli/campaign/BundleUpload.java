@@ -11,6 +11,7 @@ import isofarm.target.DaemonThreadFactory;
 import isofarm.target.bundle.BundlePacker;
 import isofarm.target.bundle.BundleUnpacker;
 import isofarm.target.capture.ImplicitBundle;
+import isofarm.target.capture.UnrecordedData;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,15 @@ public final class BundleUpload implements AutoCloseable {
   private final Path archive;
   private final Set<Path> omittedPaths;
   private @Nullable String hash;
+  private String dataDigests = "";
+
+  /**
+   * What a submission says about one build.
+   *
+   * @param hash that of the bundle; null without one
+   * @param dataDigests the result of {@link UnrecordedData#computeDigests}
+   */
+  public record UploadedBuild(@Nullable String hash, String dataDigests) {}
 
   /** A null {@code target} has no build. */
   public BundleUpload(@Nullable TargetSpec target, Path... omittedPaths) throws IOException {
@@ -96,6 +106,7 @@ public final class BundleUpload implements AutoCloseable {
   private boolean writeImplicitBundle(TargetSpec target, Path content) throws InterruptedException {
     try {
       List<Path> pinnedFiles = ImplicitBundle.writeContent(target, content, this::isOmitted);
+      dataDigests = UnrecordedData.computeDigests(target, content, this::isOmitted);
       if (!pinnedFiles.isEmpty()) {
         System.err.println(
             "note: later campaigns can run this build only while %s%s unchanged; target.bundle stores all of a build"
@@ -114,8 +125,8 @@ public final class BundleUpload implements AutoCloseable {
     return false;
   }
 
-  /** Packs and uploads the build of {@code target}, and returns its hash; null without one. */
-  public static @Nullable String uploadBundle(
+  /** Packs and uploads the build of {@code target}. */
+  public static UploadedBuild uploadBundle(
       CoordinatorClient client, @Nullable TargetSpec target, Path... omittedPaths)
       throws IOException, InterruptedException {
     // A start on this machine could be one too many beside the instances of its worker.
@@ -124,7 +135,7 @@ public final class BundleUpload implements AutoCloseable {
         && target.maxInstances() != null
         && client.listCampaigns().stream().anyMatch(each -> !each.state().hasEnded())) {
       reportUnstoredBuild("max_instances permits no further start while a campaign runs");
-      return null;
+      return new UploadedBuild(null, "");
     }
     try (BundleUpload upload = new BundleUpload(target, omittedPaths)) {
       upload.packBuild();
@@ -137,10 +148,11 @@ public final class BundleUpload implements AutoCloseable {
         "note: without target.bundle, this build cannot be muted or accepted, because " + reason);
   }
 
-  /** Uploads the packed build unless the cluster has it. Returns its hash; null without one. */
-  public @Nullable String uploadArchive(CoordinatorClient client)
+  /** Uploads the packed build unless the cluster has it. */
+  public UploadedBuild uploadArchive(CoordinatorClient client)
       throws IOException, InterruptedException {
-    return hash == null ? null : ArchiveSender.sendArchive(client, archive, hash);
+    return new UploadedBuild(
+        hash == null ? null : ArchiveSender.sendArchive(client, archive, hash), dataDigests);
   }
 
   private boolean isOmitted(Path path) {

@@ -9,6 +9,7 @@ import isofarm.api.status.WorkerSummary;
 import isofarm.base.DurableFiles;
 import isofarm.cli.Installation;
 import isofarm.cli.campaign.BundleUpload;
+import isofarm.cli.campaign.BundleUpload.UploadedBuild;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.cli.campaign.CredentialVariables;
 import isofarm.cli.campaign.Demonstration;
@@ -141,17 +142,20 @@ public final class RunCommand implements Callable<Integer> {
         }
       }
     }
+    UploadedBuild uploadedBuild = build.uploadArchive(client);
+    UploadedBuild uploadedBaseline = baseline.uploadArchive(client);
     return new Submission(
         UUID.randomUUID().toString(),
         campaign.withWebhook(campaign.webhook() == null ? null : Submission.WEBHOOK_VARIABLE),
         campaignOptions.chooseBaseSeed(),
-        build.uploadArchive(client),
+        uploadedBuild.hash(),
         false,
         false,
-        baseline.uploadArchive(client),
+        uploadedBaseline.hash(),
         false,
         failOn.getRules(),
         false,
-        campaignOptions.followsBaseline());
+        campaignOptions.followsBaseline(),
+        uploadedBuild.dataDigests() + uploadedBaseline.dataDigests());
   }
 }

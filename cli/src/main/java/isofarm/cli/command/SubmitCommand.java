@@ -13,6 +13,7 @@ import isofarm.base.InvalidInputException;
 import isofarm.cli.ExitCodes;
 import isofarm.cli.Installation;
 import isofarm.cli.campaign.BundleUpload;
+import isofarm.cli.campaign.BundleUpload.UploadedBuild;
 import isofarm.cli.campaign.CampaignFollower;
 import isofarm.config.Campaign;
 import isofarm.config.ScalarParsers;
@@ -133,12 +134,14 @@ public final class SubmitCommand implements Callable<Integer> {
   private String submitCampaign(CoordinatorClient client, Campaign campaign)
       throws IOException, InterruptedException {
     Path omittedDirectory = requireNonNullElse(outputDirectory, OutputDirectory.DEFAULT_PARENT);
-    String bundleHash =
+    UploadedBuild build =
         BundleUpload.uploadBundle(
             client, campaign.target(), campaignOptions.listUnbundledPaths(omittedDirectory));
-    String baselineHash =
+    UploadedBuild baseline =
         BundleUpload.uploadBundle(
             client, campaign.baseline(), campaignOptions.listUnbundledPaths(omittedDirectory));
+    String bundleHash = build.hash();
+    String baselineHash = baseline.hash();
     // Only a bundle proves that equal settings start the same build.
     boolean isBuildKnown =
         bundleHash != null && (campaign.baseline() == null || baselineHash != null);
@@ -175,7 +178,8 @@ public final class SubmitCommand implements Callable<Integer> {
             isWaiting,
             failOn.getRules(),
             false,
-            campaignOptions.followsBaseline()));
+            campaignOptions.followsBaseline(),
+            build.dataDigests() + baseline.dataDigests()));
   }
 
   private static boolean hasSameSettings(Campaign running, Campaign campaign) {

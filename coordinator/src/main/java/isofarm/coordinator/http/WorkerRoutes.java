@@ -155,13 +155,14 @@ final class WorkerRoutes {
 
   /**
    * The webhook URL is often a secret, and workers do not need it. Only they need the target's
-   * secrets.
+   * secrets and the digests of its data files.
    */
   private CampaignDefinition getDefinition(Context context) {
     CampaignDefinition definition =
         services.state().readLocal(view -> view.getDefinition(context.pathParam("id")));
     Campaign campaign = definition.campaign().withWebhook(null);
-    if (!Authenticator.getRole(context).includesRole(Role.WORKER)) {
+    boolean isWorker = Authenticator.getRole(context).includesRole(Role.WORKER);
+    if (!isWorker) {
       campaign = Secrets.hideCampaignSecrets(campaign);
     }
     return new CampaignDefinition(
@@ -171,6 +172,7 @@ final class WorkerRoutes {
         definition.bundleHash(),
         definition.baselineId(),
         definition.waivedIds(),
-        definition.submittedAt());
+        definition.submittedAt(),
+        isWorker ? definition.dataDigests() : "");
   }
 }

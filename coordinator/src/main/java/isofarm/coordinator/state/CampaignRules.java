@@ -34,7 +34,10 @@ final class CampaignRules {
     }
     int index = state.campaigns.size();
     CampaignRecord campaign =
-        new CampaignRecord(new CampaignRecord.Header(index, submission, time));
+        new CampaignRecord(new CampaignRecord.Header(index, submission.withDataDigests(""), time));
+    if (!submission.dataDigests().isEmpty()) {
+      state.dataDigests.put(campaign.getId(), submission.dataDigests());
+    }
 
     campaign.baselineId =
         submission.campaign().baseline() == null
@@ -158,6 +161,13 @@ final class CampaignRules {
         state.bundles.remove(hash);
       }
     }
+    state
+        .dataDigests
+        .keySet()
+        .removeIf(
+            id ->
+                state.getCampaign(id).header.submission().listBundleHashes().stream()
+                    .noneMatch(state.bundles::containsKey));
   }
 
   private static String resubmitCampaign(

@@ -26,6 +26,7 @@ final class Definitions {
     String id = QualifiedIds.removeUids(reference);
     Submission submission = campaign.header.submission();
     TargetSpec baseline = submission.campaign().baseline();
+    String dataDigests = state.dataDigests.getOrDefault(campaign.getId(), "");
     return baseline != null && id.equals(campaign.baselineId)
         ? new CampaignDefinition(
             id,
@@ -34,11 +35,17 @@ final class Definitions {
             submission.baselineBundleHash(),
             null,
             List.of(),
-            campaign.header.submittedAt())
-        : describeCampaign(campaign);
+            campaign.header.submittedAt(),
+            dataDigests)
+        : describeCampaign(campaign, dataDigests);
   }
 
+  /** Returns the definition without its data digests, which only a worker needs. */
   static CampaignDefinition describeCampaign(CampaignRecord campaign) {
+    return describeCampaign(campaign, "");
+  }
+
+  private static CampaignDefinition describeCampaign(CampaignRecord campaign, String dataDigests) {
     return new CampaignDefinition(
         campaign.getId(),
         campaign.computeUid(),
@@ -46,7 +53,8 @@ final class Definitions {
         campaign.findBundleHash(),
         campaign.baselineId,
         List.copyOf(campaign.waivedIds),
-        campaign.header.submittedAt());
+        campaign.header.submittedAt(),
+        dataDigests);
   }
 
   /** Returns by id the qualified ids of the definitions that {@code task} can need. */

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.api.ApiException;
 import isofarm.api.ErrorCode;
 import isofarm.api.campaign.QualifiedIds;
+import isofarm.api.campaign.Submission;
 import isofarm.coordinator.command.Command;
 import isofarm.coordinator.command.LogEntry;
 import isofarm.coordinator.command.WaiverRecord;
@@ -75,6 +76,13 @@ final class FarmState {
 
   /** By hash, when a bundle was last uploaded or submitted. */
   final NavigableMap<String, Instant> bundles = new TreeMap<>();
+
+  /**
+   * By campaign id, its {@link Submission#dataDigests}, while one of its bundles is stored. They
+   * are not in its header, which every later archive repeats.
+   */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableMap<String, String> dataDigests = new TreeMap<>();
 
   /** By group id, the webhook calls that are not yet delivered. */
   final NavigableMap<String, Notification> notifications = new TreeMap<>();

@@ -152,7 +152,8 @@ class DeliveredVerdictTest {
                 true,
                 List.of(),
                 false,
-                false));
+                false,
+                ""));
     farm.startCampaigns();
   }
 

@@ -63,6 +63,7 @@ final class FarmDriver {
 
   String baselineBundleHash;
   boolean followsBaseline;
+  String dataDigests = "";
 
   /** The host of every worker; null gives each its own. */
   String host;
@@ -113,7 +114,8 @@ final class FarmDriver {
             false,
             List.of(),
             false,
-            followsBaseline));
+            followsBaseline,
+            dataDigests));
   }
 
   /** Starts the queued campaigns, after recording the verdicts for which they wait. */

@@ -60,6 +60,30 @@ class RetentionPolicyTest {
     assertThat(listStoredBuildsAfter(Duration.ofDays(8))).hasSizeLessThan(10).doesNotContain("c1");
   }
 
+  @Test
+  void dataDigestsStayAsLongAsTheirBundleAndEnterNoArchive() {
+    for (String digests : List.of("digest-1", "digest-2")) {
+      farm.dataDigests = digests;
+      nights.startCampaign(farm.createHash());
+      nights.finishNight();
+      nights.acceptBuild();
+    }
+    assertThat(getDataDigests("c1")).isEqualTo("digest-1");
+
+    assertThat(listStoredBuildsAfter(Duration.ofDays(8))).containsExactly("c2");
+
+    assertThat(getDataDigests("c1")).isEmpty();
+    assertThat(getDataDigests("c2")).isEqualTo("digest-2");
+    assertThat(
+            farm.machine.<String>readState(
+                view -> view.state.getCampaign("c2").header.submission().dataDigests()))
+        .isEmpty();
+  }
+
+  private String getDataDigests(String campaignId) {
+    return farm.machine.readState(view -> view.getDefinition(campaignId).dataDigests());
+  }
+
   private List<String> listStoredBuildsAfter(Duration duration) {
     farm.coordinator.advanceTime(duration);
     farm.advanceSeconds(3);

@@ -125,7 +125,8 @@ final class FaultRun implements AutoCloseable {
     int index = resumptionsById.size();
     String key = "campaign-" + index;
     long baseSeed = 1_000_000L * index;
-    String bundleHash = BundleUpload.uploadBundle(client, campaign.target(), recordDirectory);
+    String bundleHash =
+        BundleUpload.uploadBundle(client, campaign.target(), recordDirectory).hash();
     String id =
         client.submitCampaign(new Submission(key, campaign, baseSeed, bundleHash, false, false));
     resumptionsById.put(id, new Submission(key, campaign, baseSeed, bundleHash, false, true));

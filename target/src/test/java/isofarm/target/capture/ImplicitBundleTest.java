@@ -18,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -590,47 +589,39 @@ class ImplicitBundleTest {
   }
 
   @Test
-  void storedBuildGetsOnlyTheUnrecordedDataThatPredatesItsSubmission() throws Exception {
-    List<String> names =
-        List.of(
-            "tables/old.tbl",
-            "tables/changed.tbl",
-            "lib/old.tbl",
-            "swapped/a.tbl",
-            "added.tbl",
-            "id_rsa");
+  void storedBuildGetsOnlyTheUnrecordedDataOfItsSubmission() throws Exception {
     for (String name :
         List.of("tables/old.tbl", "tables/changed.tbl", "lib/old.tbl", "staged/a.tbl", "id_rsa")) {
       writeFile(name, "old");
     }
-    Path content = storeBuild("python3", "lib/server.py");
-    Instant submittedAt = createChangeTime();
+    Path content = storeBuild("sh", "start.sh");
+    String digests = computeDigests(content);
     writeFile("tables/changed.tbl", "new");
-    writeFile("added.tbl", "new");
+    writeFile("added.tbl", "old");
     Files.move(project.resolve("staged"), project.resolve("swapped"));
-    TargetSpec copy = restoreBuild(content, "python3", "lib/server.py");
 
-    UnrecordedData.copyUnchangedFiles(
-        createSpec("python3", "lib/server.py"), copy, content, submittedAt);
+    Path copy = restoreWithData(content, digests);
     writeFile("tables/old.tbl", "new");
 
-    assertThat(names)
-        .filteredOn(name -> Files.exists(Path.of(copy.directory(), name)))
+    assertThat(
+            List.of(
+                "tables/old.tbl",
+                "tables/changed.tbl",
+                "lib/old.tbl",
+                "swapped/a.tbl",
+                "added.tbl",
+                "id_rsa"))
+        .filteredOn(name -> Files.exists(copy.resolve(name)))
         .containsExactly("tables/old.tbl", "lib/old.tbl");
-    assertThat(Path.of(copy.directory(), "tables/old.tbl")).hasContent("old");
+    assertThat(copy.resolve("tables/old.tbl")).hasContent("old");
   }
 
+  /** So does a campaign of format 5. */
   @Test
-  void storedBuildGetsNoDataOfAnotherBuildThatPredatesItsSubmission() throws Exception {
-    writeFile("start.sh", "exec python3 lib/server.py $1\n");
-    Path content = storeBuild("sh", "start.sh");
-    writeFile("start.sh", "exec python3 lib/server.py $1 # another build\n");
+  void storedBuildWithoutDigestsGetsNoUnrecordedData() throws Exception {
     writeFile("tables/a.tbl", "");
-    TargetSpec copy = restoreBuild(content, "sh", "start.sh");
 
-    UnrecordedData.copyUnchangedFiles(createSpec("sh", "start.sh"), copy, content, Instant.MAX);
-
-    assertThat(Path.of(copy.directory(), "tables/a.tbl")).doesNotExist();
+    assertThat(restoreWithData(storeBuild("sh", "start.sh"), "").resolve("tables")).doesNotExist();
   }
 
   @Test
@@ -640,72 +631,110 @@ class ImplicitBundleTest {
     writeFile("staged/base", "equal");
     writeFile("staged/a.tbl", "new");
     Path content = storeBuild("sh", "start.sh");
-    Instant submittedAt = createChangeTime();
+    String digests = computeDigests(content);
     Files.move(project.resolve("tables"), project.resolve("replaced"));
     Files.move(project.resolve("staged"), project.resolve("tables"));
-    TargetSpec copy = restoreBuild(content, "sh", "start.sh");
 
-    UnrecordedData.copyUnchangedFiles(createSpec("sh", "start.sh"), copy, content, submittedAt);
-
-    assertThat(Path.of(copy.directory(), "tables/a.tbl")).doesNotExist();
+    assertThat(restoreWithData(content, digests).resolve("tables/a.tbl")).doesNotExist();
   }
 
-  /** The same change times result if the working directory and its parent each gain an entry. */
-  @Test
-  @ExpectedToFail(value = "renamed-working-directory", withExceptions = AssertionError.class)
-  void storedBuildGetsNoDataOfARenamedWorkingDirectory() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"rw-r--r--", "rw-------"})
+  void storedBuildGetsNoDataOfARenamedWorkingDirectory(String permissions) throws Exception {
     writeFile("a.tbl", "old");
     Path staged = root.resolve("staged");
     FileUtils.copyDirectory(project.toFile(), staged.toFile());
     Files.writeString(staged.resolve("a.tbl"), "new");
-    Path content = storeBuild("python3", "lib/server.py");
-    Instant submittedAt = createChangeTime();
+    for (Path directory : List.of(project, staged)) {
+      Files.setPosixFilePermissions(
+          directory.resolve("a.tbl"), PosixFilePermissions.fromString(permissions));
+    }
+    Path content = storeBuild("sh", "start.sh");
+    String digests = computeDigests(content);
     Files.move(project, root.resolve("replaced"));
     Files.move(staged, project);
-    writeFile("build.log", "");
-    TargetSpec copy = restoreBuild(content, "python3", "lib/server.py");
 
-    UnrecordedData.copyUnchangedFiles(
-        createSpec("python3", "lib/server.py"), copy, content, submittedAt);
-
-    assertThat(Path.of(copy.directory(), "a.tbl")).doesNotExist();
+    assertThat(restoreWithData(content, digests).resolve("a.tbl")).doesNotExist();
   }
 
-  /** The same change times result if {@code lib} was renamed into place before the writes. */
-  @Test
-  @ExpectedToFail(value = "stored-build-lacks-late-file", withExceptions = AssertionError.class)
-  void storedBuildGetsUnrecordedDataBelowDirectoriesThatGainedAnEntry() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"rw-r--r--", "rw-------"})
+  void storedBuildGetsUnrecordedDataBelowDirectoriesThatGainedAnEntry(String permissions)
+      throws Exception {
     writeFile("lib/tables/a.tbl", "old");
+    Files.setPosixFilePermissions(
+        project.resolve("lib/tables/a.tbl"), PosixFilePermissions.fromString(permissions));
     Path content = storeBuild("sh", "start.sh");
-    Instant submittedAt = createChangeTime();
+    String digests = computeDigests(content);
     writeFile("lib/build.log", "");
     writeFile("build.log", "");
-    TargetSpec copy = restoreBuild(content, "sh", "start.sh");
 
-    UnrecordedData.copyUnchangedFiles(createSpec("sh", "start.sh"), copy, content, submittedAt);
-
-    assertThat(Path.of(copy.directory(), "lib/tables/a.tbl")).exists();
+    assertThat(restoreWithData(content, digests).resolve("lib/tables/a.tbl")).hasContent("old");
   }
 
-  /** Returns the change time of a new file, since the clock of a file system is coarse. */
-  private Instant createChangeTime() throws IOException {
-    writeFile("clock", "");
-    return ((FileTime) Files.getAttribute(project.resolve("clock"), "unix:ctime")).toInstant();
-  }
-
-  /** A hash of each unrecorded file would make every log file a part of the build's id. */
   @Test
-  @ExpectedToFail(value = "stored-build-lacks-late-file", withExceptions = AssertionError.class)
   void storedBuildGetsUnrecordedDataThatWasRewrittenWithEqualContent() throws Exception {
     writeFile("tables/a.tbl", "equal");
-    Path content = storeBuild("python3", "lib/server.py");
-    Instant submittedAt = createChangeTime();
+    Path content = storeBuild("sh", "start.sh");
+    String digests = computeDigests(content);
     writeFile("tables/a.tbl", "equal");
-    TargetSpec copy = restoreBuild(content, "python3", "lib/server.py");
 
-    UnrecordedData.copyUnchangedFiles(
-        createSpec("python3", "lib/server.py"), copy, content, submittedAt);
+    assertThat(restoreWithData(content, digests).resolve("tables/a.tbl")).hasContent("equal");
+  }
 
-    assertThat(Path.of(copy.directory(), "tables/a.tbl")).exists();
+  @Test
+  void storedBuildGetsUnrecordedDataBehindManyAddedFiles() throws Exception {
+    writeFile("tables/a.tbl", "old");
+    Path content = storeBuild("sh", "start.sh");
+    String digests = computeDigests(content);
+    for (int index = 0; index < 3_000; index++) {
+      writeFile("logs/" + index + ".log", "");
+    }
+
+    assertThat(restoreWithData(content, digests).resolve("tables/a.tbl")).hasContent("old");
+  }
+
+  /** Only its digest is stored, since the file may be unrelated to the target. */
+  @Test
+  @ExpectedToFail(value = "stored-build-lacks-late-file", withExceptions = AssertionError.class)
+  void storedBuildGetsUnrecordedDataThatWasOverwritten() throws Exception {
+    writeFile("tables/a.tbl", "old");
+    Path content = storeBuild("sh", "start.sh");
+    String digests = computeDigests(content);
+    writeFile("tables/a.tbl", "new");
+
+    assertThat(restoreWithData(content, digests).resolve("tables/a.tbl")).exists();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a.conf, password=hunter22", ".notes, hunter22", "server.key, hunter22"})
+  void unrecordedFileThatLooksSecretHasNoDigest(String name, String text) throws Exception {
+    Path content = storeBuild("sh", "start.sh");
+    String expected = computeDigests(content);
+    writeFile(name, text);
+
+    assertThat(computeDigests(content)).isEqualTo(expected);
+  }
+
+  @Test
+  void digestOfAPrivateFileDoesNotConfirmAGuess() throws Exception {
+    writeFile("notes", "hunter22");
+    Path content = storeBuild("sh", "start.sh");
+    String guess = computeDigests(content);
+    Files.setPosixFilePermissions(
+        project.resolve("notes"), PosixFilePermissions.fromString("rw-------"));
+
+    assertThat(computeDigests(content)).hasSameSizeAs(guess).isNotEqualTo(guess);
+  }
+
+  private String computeDigests(Path content) throws IOException {
+    return UnrecordedData.computeDigests(createSpec("sh", "start.sh"), content, path -> false);
+  }
+
+  /** Returns the working directory of the stored build. */
+  private Path restoreWithData(Path content, String digests) throws Exception {
+    TargetSpec copy = restoreBuild(content, "sh", "start.sh");
+    UnrecordedData.copyUnchangedFiles(createSpec("sh", "start.sh"), copy, content, digests);
+    return Path.of(copy.directory());
   }
 }

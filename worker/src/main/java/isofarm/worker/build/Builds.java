@@ -239,7 +239,7 @@ public final class Builds implements AutoCloseable {
     try {
       TargetSpec copy = RestoredBuild.restoreBuild(spec, content, root, chooseInstanceLimit(spec));
       if (isStored) {
-        UnrecordedData.copyUnchangedFiles(spec, copy, content, definition.submittedAt());
+        UnrecordedData.copyUnchangedFiles(spec, copy, content, definition.dataDigests());
       } else {
         TestedBuild.linkUnrecordedData(spec, copy, content);
       }

@@ -56,7 +56,7 @@ public final class InMemoryBuilds {
     return new SlotInstances(
         new Build(
             new CampaignDefinition(
-                "c1", "uid", campaign, null, null, List.of("w1", "w2"), Instant.EPOCH),
+                "c1", "uid", campaign, null, null, List.of("w1", "w2"), Instant.EPOCH, ""),
             target,
             false,
             () -> false),

@@ -96,7 +96,7 @@ class SlotInstancesTest {
                     .formatted(maxInstances)));
     Build build =
         new Build(
-            new CampaignDefinition("c1", "uid", campaign, null, null, List.of(), Instant.EPOCH),
+            new CampaignDefinition("c1", "uid", campaign, null, null, List.of(), Instant.EPOCH, ""),
             new Target(campaign.target(), this::startInstance, () -> {}),
             false,
             () -> false);
