@@ -6,7 +6,7 @@
 
 **Cause.** The external linker merges the section of Go's function table into `.data.rel.ro`.
 
-**Fix.** `GoTable` looks for the table's header there. If such a program is also stripped, its base address stays unknown, and it has no locations.
+**Fix.** `GoTable` looks for the table's header there.
 
 **Test.** `LanguagePreemptionTest.otherGoroutineRunsDuringASuspension`, with `external-pie`.
 

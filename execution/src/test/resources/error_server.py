@@ -36,6 +36,7 @@ if MODE == "close-with-reset":
 if MODE.startswith("DELETERANGE"):
     REPLIES["FEATURES"] = "*2\r\n$6\r\ndelete\r\n$12\r\ndelete-range"
 commit_numbers = itertools.count(1)
+begin_numbers = itertools.count(1)
 delete_numbers = itertools.count()
 valid_threads = set()
 mutex = threading.Lock()
@@ -87,6 +88,8 @@ def answer_request(verb, key, write_count):
         return None
     if MODE == "one-begin" and verb == "BEGIN" and (key != "serializable" or next(delete_numbers)):
         return "-ERR refused"
+    if MODE == "three-begins" and verb == "BEGIN" and next(begin_numbers) > 3:
+        return "-ERR too many open transactions"
     if MODE == "five-writes" and verb == "PUT" and write_count > 5:
         return "-ERR too large"
     if MODE == "return-secret" and verb in ("GET", "SCAN"):

@@ -41,6 +41,10 @@ final class LimitCheck {
           24L);
 
   private final Map<Limit, Long> declaredSizes;
+
+  /** The transactions that the target must accept at once, or 0 if it declares no such limit. */
+  private final long declaredTransactionCount;
+
   private final Sessions sessions;
   private final Supplier<List<Step>> stepSupplier;
 
@@ -48,6 +52,10 @@ final class LimitCheck {
       Map<Limit, Long> declaredLimits, Sessions sessions, Supplier<List<Step>> stepSupplier) {
     declaredSizes = new HashMap<>(declaredLimits);
     declaredSizes.keySet().removeAll(Set.of(Limit.CONNECTIONS, Limit.OPEN_TRANSACTIONS));
+    declaredTransactionCount =
+        Math.min(
+            declaredLimits.getOrDefault(Limit.OPEN_TRANSACTIONS, 0L),
+            declaredLimits.getOrDefault(Limit.CONNECTIONS, Long.MAX_VALUE));
     this.sessions = sessions;
     this.stepSupplier = stepSupplier;
   }
@@ -59,7 +67,10 @@ final class LimitCheck {
   /** Returns whether a limit explains {@code errorText}, the latest reply of {@code session}. */
   boolean explainsError(Session session, String errorText) {
     if (session.statement.verb() == Verb.BEGIN) {
-      return sessions.hasPossibleHolder(session) && ErrorTexts.namesLimit(errorText);
+      // The factor allows for transactions of the target itself, and of an earlier run.
+      return sessions.hasPossibleHolder(session)
+          && ErrorTexts.namesLimit(errorText)
+          && 2 * sessions.countActiveOrClosed() >= declaredTransactionCount;
     }
     Request statement = session.statement;
     if ((!statement.verb().isOperation() && statement.verb() != Verb.COMMIT)

@@ -67,6 +67,11 @@ final class Sessions implements ReplyConsumer {
     return false;
   }
 
+  /** Counts the sessions whose transactions the target may still hold. */
+  long countActiveOrClosed() {
+    return sessions.stream().filter(each -> each.isActive() || each.state.isClosed()).count();
+  }
+
   int getHighestNumber() {
     return sessions.size() - 1;
   }

@@ -14,9 +14,11 @@ final class GoTable implements FunctionTable {
   /** The bytes after the magic: two zeros, the least size of an instruction, and a pointer's. */
   private static final int X86_64_SIZES = 0x0801_0000;
 
+  /** The field text of moduledata. From Go 1.26, the table's header has no copy of it. */
+  private static final int MODULE_TEXT_START = 176;
+
   // The fields of the header
   private static final int FUNCTION_COUNT = 8;
-  private static final int TEXT_START = 24;
   private static final int NAMES = 32;
   private static final int COMPILATION_UNITS = 40;
   private static final int FILES = 48;
@@ -40,20 +42,37 @@ final class GoTable implements FunctionTable {
 
   /** Returns null if {@code file} has no such table, or if its base address is unknown. */
   static @Nullable GoTable readTable(ElfFile file, ElfFile.Section text, SymbolTable symbols) {
-    ByteBuffer table = findTable(file);
-    if (table == null) {
+    ElfFile.Section section = findTable(file);
+    if (section == null) {
       return null;
     }
-    long start = table.getLong(TEXT_START);
-    if (!text.containsCode(start, 0)) {
-      // Only an external linker puts other code first, and that code has an unwind table.
-      start = file.listFunctions().isEmpty() ? text.address() : symbols.findAddress("runtime.text");
+    ByteBuffer table = file.copyBytes(section.offset(), section.size());
+    long start = findTextStart(file, section.address(), section.address() + table.getInt(NAMES));
+    if (start == 0) {
+      // In a position-independent program, lld leaves the addresses to the loader.
+      start = symbols.findAddress("runtime.text");
     }
     return text.containsCode(start, 0) ? new GoTable(table, (int) start) : null;
   }
 
+  /** Reads the runtime's moduledata, which starts with the two addresses. Returns 0 for none. */
+  private static long findTextStart(ElfFile file, long tableAddress, long namesAddress) {
+    for (ElfFile.Section section : file.sections) {
+      if (section.name().matches("\\.go\\.module|\\.noptrdata")) {
+        int end = section.offset() + section.size() - MODULE_TEXT_START;
+        for (int offset = section.offset(); offset < end; offset += Long.BYTES) {
+          if (file.bytes.getLong(offset) == tableAddress
+              && file.bytes.getLong(offset + Long.BYTES) == namesAddress) {
+            return file.bytes.getLong(offset + MODULE_TEXT_START);
+          }
+        }
+      }
+    }
+    return 0;
+  }
+
   /** In a position-independent program, an external linker merges the table into other data. */
-  private static @Nullable ByteBuffer findTable(ElfFile file) {
+  private static ElfFile.@Nullable Section findTable(ElfFile file) {
     ElfFile.Section section = file.findSection(".*\\.gopclntab");
     if (section == null && file.findSection("\\.go\\.buildinfo") != null) {
       section = file.findSection("\\.data\\.rel\\.ro");
@@ -66,7 +85,8 @@ final class GoTable implements FunctionTable {
       int magic = file.bytes.getInt(offset);
       if ((magic == GO_1_18_MAGIC || magic == GO_1_20_MAGIC)
           && file.bytes.getInt(offset + Integer.BYTES) == X86_64_SIZES) {
-        return file.copyBytes(offset, end - offset);
+        long address = section.address() + offset - section.offset();
+        return new ElfFile.Section(section.name(), 0, address, offset, end - offset, 0);
       }
     }
     return null;
