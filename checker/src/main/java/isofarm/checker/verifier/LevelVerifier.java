@@ -85,13 +85,7 @@ final class LevelVerifier {
     return history.listWrittenKeys(writer).stream()
         .flatMap(key -> history.listAccesses(reader, key).stream())
         .filter(access -> access.verb().isRead() && access.value() != null)
-        .map(writes::listSources)
-        .anyMatch(
-            sources ->
-                sources.stream()
-                    .anyMatch(
-                        each ->
-                            each.transaction() == writer && writes.isOnlySource(each, sources)));
+        .anyMatch(read -> writes.hasOnlySourceIn(read, writer));
   }
 
   /**

@@ -170,14 +170,7 @@ final class LostWriteVerifier {
                     each.verb().isRead()
                         && each.value() != null
                         && KeyEvidence.precedes(each, last))
-            .map(writes::listSources)
-            .anyMatch(
-                sources ->
-                    sources.stream()
-                        .anyMatch(
-                            each ->
-                                each.transaction() == source.transaction()
-                                    && writes.isOnlySource(each, sources)));
+            .anyMatch(read -> writes.hasOnlySourceIn(read, source.transaction()));
   }
 
   private boolean wasSessionUsedSinceQuietPeriod() {

@@ -47,6 +47,13 @@ record PossibleSources(RecordedHistory history) {
         .toList();
   }
 
+  /** Returns whether {@code read} shows an effect that only a write of {@code transaction} has. */
+  boolean hasOnlySourceIn(Observation read, long transaction) {
+    List<Observation> sources = listSources(read);
+    return sources.stream()
+        .anyMatch(each -> each.transaction() == transaction && isOnlySource(each, sources));
+  }
+
   boolean isOnlySource(Observation observed, List<Observation> sources) {
     boolean isList = isAppendOnly(observed.key());
     return sources.stream()
