@@ -8,8 +8,8 @@ import isofarm.history.finding.Finding;
 import isofarm.history.step.Action.Repeat;
 import isofarm.history.step.Action.Sleep;
 import isofarm.history.step.RaceBlock;
+import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
-import isofarm.history.step.Suspension;
 import isofarm.standin.engine.Bug;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,7 @@ class SerialBlockTest {
     assertThat(replayed)
         .noneMatch(
             schedule ->
-                !Suspension.listSuspensions(schedule).isEmpty()
+                SandboxSteps.findSeed(schedule).isPresent()
                     && schedule.stream().anyMatch(step -> step.action() instanceof Sleep));
   }
 }

@@ -260,14 +260,14 @@ class CaseExchangeTest {
     Case counted = createKillCase(WRITER, new Kill(1, true, 7));
     Case other = createKillCase(OTHER_WRITER, new Kill(1, false, 9));
     Predicate<List<Step>> first = hasAction(afterDeletion::equals);
-    assertOutcome(first, counted, other, SAME_BUG);
-    assertOutcome(
+    Predicate<List<Step>> bugs =
         first
             .and(steps -> steps.containsAll(WRITER))
-            .or(hasAction(afterRename::equals).and(steps -> steps.containsAll(OTHER_WRITER))),
-        counted,
-        other,
-        DIFFERENT);
+            .or(hasAction(afterRename::equals).and(steps -> steps.containsAll(OTHER_WRITER)));
+    assertOutcome(first, counted, other, SAME_BUG);
+    assertOutcome(first, counted, createKillCase(OTHER_WRITER, afterDeletion), SAME_BUG);
+    assertOutcome(bugs, counted, other, DIFFERENT);
+    assertOutcome(bugs, counted, createKillCase(OTHER_WRITER, afterRename), DIFFERENT);
   }
 
   @Test
