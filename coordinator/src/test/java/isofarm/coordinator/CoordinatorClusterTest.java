@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Several real replicas. */
 class CoordinatorClusterTest {
@@ -198,6 +199,17 @@ class CoordinatorClusterTest {
 
   @Test
   void grownReplicaWithAnEmptyDiskAndItsFirstConfigurationStaysClosed() throws Exception {
+    assertGrownReplicaStaysClosed(/* keepsGrowthRecord= */ true);
+  }
+
+  /** The replica reads the same files as at its first start, when it must open. */
+  @Test
+  @ExpectedToFail(value = "record-14", withExceptions = AssertionError.class)
+  void grownReplicaWhoseWholeConfigurationIsRolledBackStaysClosed() throws Exception {
+    assertGrownReplicaStaysClosed(/* keepsGrowthRecord= */ false);
+  }
+
+  private void assertGrownReplicaStaysClosed(boolean keepsGrowthRecord) throws Exception {
     try (TestCluster cluster = new TestCluster(root, 1, true)) {
       ClusterConfig firstConfig = cluster.directory.readConfig();
       replaceReplica(cluster, "none", "r2");
@@ -208,15 +220,21 @@ class CoordinatorClusterTest {
       cluster.stopReplica("r2");
       ClusterInitializer.initializeDirectory(cluster.directory.path(), firstConfig);
       Files.move(root.resolve("r1"), root.resolve("lost-disk"));
+      if (!keepsGrowthRecord) {
+        Files.delete(cluster.directory.path().resolve("members.json"));
+      }
 
       cluster.startReplica("r1");
 
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .untilAsserted(
-              () ->
-                  assertThat(cluster.admin.probeReplicas().get(0).waitingFor())
-                      .contains("no reply from r2"));
+      ReplicaSummary replica =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () -> cluster.admin.probeReplicas().get(0),
+                  each ->
+                      each.state() == ReplicaSummary.State.LEADER
+                          || String.valueOf(each.waitingFor()).contains("no reply from r2"));
+      assertThat(replica.waitingFor()).contains("no reply from r2");
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostWorkersTest {
   private static final String DISCONNECTED = "most of the workers were disconnected";
@@ -79,6 +80,39 @@ class LostWorkersTest {
     assertShortfall(id, ANNOUNCED, expected);
   }
 
+  /** Until the deadline, worker c equals a dead one, beside which the campaign must pass. */
+  @Test
+  @ExpectedToFail(value = "core-27", withExceptions = AssertionError.class)
+  void campaignDoesNotPassWhileADisconnectedWorkerHoldsAFinding() {
+    String id = finishCampaignWithoutOneWorker();
+    int deliveredExitCode = computeExitCode(id);
+
+    farm.addFinding(id, "key");
+
+    assertThat(deliveredExitCode).isEqualTo(computeExitCode(id));
+  }
+
+  @Test
+  void findingOfAReconnectedWorkerRejectsABuildThatHadPassed() {
+    String id = finishCampaignWithoutOneWorker();
+    assertThat(computeExitCode(id)).isZero();
+
+    farm.addFinding(id, "key");
+
+    assertThat(computeExitCode(id)).isOne();
+  }
+
+  private String finishCampaignWithoutOneWorker() {
+    String id = startCleanCampaignWithDeadlineIn200Seconds();
+    runWorkers(10, "a", "b", "c");
+    runWorkers(200, "a", "b");
+    return id;
+  }
+
+  private int computeExitCode(String id) {
+    return ReportVerdict.judgeReport(farm.getReport(id), List.of(FailOn.NEW)).getExitCode();
+  }
+
   @Test
   void campaignThatFailedForDisconnectedWorkersReportsTheirLateFindings() {
     String id = startCampaignWithDeadlineIn200Seconds();
@@ -89,8 +123,7 @@ class LostWorkersTest {
 
     farm.addFinding(id, "key");
 
-    assertThat(ReportVerdict.judgeReport(farm.getReport(id), List.of(FailOn.NEW)).getExitCode())
-        .isOne();
+    assertThat(computeExitCode(id)).isOne();
   }
 
   @ParameterizedTest
