@@ -136,16 +136,22 @@ final class PhasePolicy {
    * jobs of an ended campaign, such as those that only a later release requires, do not reopen it.
    */
   private static boolean hasLateWork(FarmState state, CampaignRecord campaign) {
-    List<String> ids = campaign.findingIds;
-    return !ids.isEmpty()
-        && (state.getFinding(ids.get(ids.size() - 1)).acknowledgedAfterSeconds
-                >= campaign.getElapsedSeconds(state.getNow())
+    return !campaign.findingIds.isEmpty()
+        && (hasLateFinding(state, campaign)
             || (campaign.openRetestIds == null
                 && streamRequiredJobs(state, campaign)
                     .anyMatch(
                         job ->
                             job.task() instanceof Task.Compare
                                 || job.task() instanceof Task.Match)));
+  }
+
+  /** Returns whether the last finding of the ended {@code campaign} arrived after that end. */
+  static boolean hasLateFinding(FarmState state, CampaignRecord campaign) {
+    List<String> ids = campaign.findingIds;
+    return !ids.isEmpty()
+        && state.getFinding(ids.get(ids.size() - 1)).acknowledgedAfterSeconds
+            >= campaign.getElapsedSeconds(state.getNow());
   }
 
   private static CampaignState choosePhase(

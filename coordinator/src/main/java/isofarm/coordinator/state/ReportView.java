@@ -131,7 +131,10 @@ public final class ReportView {
         campaign.caseIds.size(),
         (int) campaign.seeds.countLeased(),
         state.listLeases(campaign).stream().mapToLong(lease -> lease.transactionCount).sum(),
-        (int) PhasePolicy.streamRequiredJobs(state, campaign).count(),
+        // Each count evaluates a gate, and a queue can hold thousands of campaigns of one name.
+        campaign.startedAt == null
+            ? 0
+            : (int) PhasePolicy.streamRequiredJobs(state, campaign).count(),
         campaign.failure,
         campaign.shortfall,
         campaign.work.restoreCount,

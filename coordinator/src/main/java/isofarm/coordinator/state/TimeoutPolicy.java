@@ -25,6 +25,9 @@ public final class TimeoutPolicy {
   /** By campaign id, the latest evaluation that called for no edit of a group. */
   private final Map<String, CampaignGate> settledGates = new HashMap<>();
 
+  /** By campaign id, the last finding that {@link #listLateAnnouncements} has examined. */
+  private final Map<String, String> lateFindingIds = new HashMap<>();
+
   private final RetentionPolicy retention;
 
   /** The next task id, and the cluster time, at the latest tick that saw workers take tasks. */
@@ -63,6 +66,9 @@ public final class TimeoutPolicy {
     settledGates.keySet().retainAll(view.listActiveCampaignIds());
     Set<String> regroupedIds = new HashSet<>();
     for (CampaignRecord campaign : state.listActiveCampaigns()) {
+      if (campaign.state == CampaignState.QUEUED) {
+        continue;
+      }
       if (decisions.addAll(listGroupEdits(state.getGate(campaign)))) {
         regroupedIds.add(campaign.getId());
       }
@@ -85,6 +91,7 @@ public final class TimeoutPolicy {
             decision instanceof Command.ChangePhase change
                 && change.to().hasEnded()
                 && regroupedIds.contains(change.campaignId()));
+    decisions.addAll(listLateAnnouncements(state, decisions));
     List<String> expiredHashes =
         agreedTime == null ? List.of() : retention.listExpiredBundles(state, agreedTime);
     decisions.addAll(NotificationPolicy.listDismissals(state));
@@ -95,8 +102,7 @@ public final class TimeoutPolicy {
   }
 
   private List<Command> listGroupEdits(CampaignGate gate) {
-    if (gate.campaign.state == CampaignState.QUEUED
-        || gate.equals(settledGates.get(gate.campaign.getId()))) {
+    if (gate.equals(settledGates.get(gate.campaign.getId()))) {
       return List.of();
     }
     List<Command> edits = GroupSplitPolicy.listEdits(gate);
@@ -108,6 +114,32 @@ public final class TimeoutPolicy {
       settledGates.put(gate.campaign.getId(), gate);
     }
     return edits;
+  }
+
+  /**
+   * Returns the announcements for the findings that arrived after the verdict of their campaign. A
+   * campaign that one of {@code decisions} reopens announces them itself, with their cases.
+   */
+  private List<Command> listLateAnnouncements(FarmState state, List<Command> decisions) {
+    List<Command> announcements = new ArrayList<>();
+    for (CampaignRecord campaign : state.campaigns) {
+      if (campaign.state.hasEnded()
+          && campaign.archive == null
+          && campaign.getCampaign().webhook() != null
+          && !campaign.lacksVerdictRecord()
+          && PhasePolicy.hasLateFinding(state, campaign)
+          && decisions.stream()
+              .noneMatch(
+                  decision ->
+                      decision instanceof Command.ChangePhase change
+                          && change.campaignId().equals(campaign.getId()))) {
+        String lastId = campaign.findingIds.get(campaign.findingIds.size() - 1);
+        if (!lastId.equals(lateFindingIds.put(campaign.getId(), lastId))) {
+          announcements.addAll(NotificationPolicy.listAnnouncements(state.getGate(campaign)));
+        }
+      }
+    }
+    return announcements;
   }
 
   /** Returns whether no worker has held a task for a lease timeout. */

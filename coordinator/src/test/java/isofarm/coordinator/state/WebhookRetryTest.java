@@ -4,10 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import isofarm.api.campaign.CampaignState;
+import isofarm.api.campaign.Submission;
+import isofarm.coordinator.command.Command;
+import isofarm.history.finding.Cause;
+import isofarm.history.finding.Label;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +55,61 @@ class WebhookRetryTest {
     } finally {
       receiver.stop(0);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findingThatArrivesAfterACancellationIsAnnouncedOnce(boolean hasEarlierFinding) {
+    NightDriver nights = startNightWithWebhook();
+    if (hasEarlierFinding) {
+      nights.farm.addFinding("c1", "early");
+    }
+    nights.farm.cancelCampaign("c1");
+    nights.farm.advanceSeconds(5);
+    dismissNotifications(nights.farm);
+
+    nights.farm.anomaly = "write-skew";
+    String lateId = nights.farm.addFinding("c1", "late");
+    nights.farm.advanceSeconds(5);
+
+    assertThat(dismissNotifications(nights.farm)).containsExactly(lateId);
+    nights.farm.addFinding("c1", "late");
+    nights.farm.advanceSeconds(5);
+    assertThat(dismissNotifications(nights.farm)).isEmpty();
+  }
+
+  @Test
+  void findingThatReopensItsCampaignIsAnnouncedOnlyWithItsCase() {
+    NightDriver nights = startNightWithWebhook();
+    nights.startDrain();
+    nights.finishNight();
+    nights.farm.advanceSeconds(2);
+
+    String lateId = nights.farm.addFinding("c1", "late");
+    nights.farm.advanceSeconds(2);
+
+    assertThat(nights.getReport().summary().state()).isEqualTo(CampaignState.DRAINING);
+    assertThat(dismissNotifications(nights.farm)).isEmpty();
+    Cause cause = FarmDriver.createCause("key", "late");
+    nights.reduceFinding(lateId, cause);
+    nights.publishFinding(lateId, nights.farm.createCase(4, Label.CONFIRMED, cause));
+    nights.farm.advanceSeconds(2);
+    assertThat(nights.farm.machine.readState(StateView::listNotifications)).containsOnlyKeys("g1");
+  }
+
+  /** Without the variable, the leader sends nothing, so each call stays in the state. */
+  private static NightDriver startNightWithWebhook() {
+    NightDriver nights = new NightDriver();
+    nights.webhook = Submission.WEBHOOK_VARIABLE;
+    nights.startNight(null);
+    return nights;
+  }
+
+  /** Returns the case ids of the due calls, and records their delivery. */
+  private static List<String> dismissNotifications(FarmDriver farm) {
+    Map<String, Notification> due = farm.machine.readState(StateView::listNotifications);
+    due.keySet().forEach(id -> farm.apply(new Command.DismissNotification(id), Boolean.class));
+    return due.values().stream().map(each -> each.payload().caseId()).toList();
   }
 
   @Test
