@@ -21,3 +21,5 @@
   that occurred 153 times was still found, and no attempt produced a rarer one, so only `NoveltyTest.floodOfOneVerbDoesNotHideTheOnlyErrorOfAnother` shows it. At the same verb, an error that does not recur
   among 64 texts is still sampled with the flood. Remembering 65,536 texts would separate it, but lets numbers that recur by chance have up to 33 keys instead of 11.
 - **Cost:** Each worker keeps 64 texts for each verb. The matching was not timed.
+- **A word is no value of a number.** `segment corrupt` no longer joins a flood of `segment 48213` at the same verb (`ErrorTemplatesTest.wordInPlaceOfTheNumberOfAFloodStaysDistinct`). That costs a flood whose word is sometimes
+  a number, such as a hexadecimal one, up to eight more keys. In a flood of names, one more name still looks like the others, which is the limit rare-error-in-a-flood. This was not run on the real programs.

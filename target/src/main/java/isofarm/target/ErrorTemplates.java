@@ -1,6 +1,7 @@
 package isofarm.target;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -22,6 +24,7 @@ public final class ErrorTemplates {
 
   public static final String WORD = "[\\w?]+";
   private static final Pattern TOKEN = Pattern.compile(WORD + "|.");
+  private static final Predicate<String> NUMBER = Pattern.compile("[\\d?]+").asMatchPredicate();
   private static final int MAXIMUM_VARYING_COUNT = 3;
 
   /** A longer text may be truncated, at a word that depends on the length of the varying ones. */
@@ -69,6 +72,7 @@ public final class ErrorTemplates {
     Map<String, List<String>> textsByTemplate = new TreeMap<>();
     for (String other : distinctTexts) {
       mergeTexts(List.of(text, other))
+          .filter(unused -> !replacesNumberByWord(text, other))
           .ifPresent(
               template ->
                   textsByTemplate
@@ -78,6 +82,19 @@ public final class ErrorTemplates {
     return textsByTemplate.entrySet().stream()
         .filter(entry -> hasVaryingWords(entry.getKey(), entry.getValue()))
         .max(Comparator.comparingInt(entry -> entry.getValue().size()));
+  }
+
+  /** Returns whether the first word in which the texts differ is a number in only one of them. */
+  private static boolean replacesNumberByWord(String first, String second) {
+    List<String> firstTokens = splitTokens(first);
+    List<String> secondTokens = splitTokens(second);
+    int index = Arrays.mismatch(firstTokens.toArray(), secondTokens.toArray());
+    return index < Math.min(firstTokens.size(), secondTokens.size())
+        && NUMBER.test(firstTokens.get(index)) != NUMBER.test(secondTokens.get(index));
+  }
+
+  private static List<String> splitTokens(String text) {
+    return TOKEN.matcher(text).results().map(MatchResult::group).toList();
   }
 
   /** Returns whether enough of {@code texts} differ from each other at every wildcard. */
@@ -104,10 +121,7 @@ public final class ErrorTemplates {
 
   /** Returns the template of {@code texts}, if they differ only in a few words. */
   public static Optional<String> mergeTexts(List<String> texts) {
-    List<List<String>> tokenLists =
-        texts.stream()
-            .map(text -> TOKEN.matcher(text).results().map(MatchResult::group).toList())
-            .toList();
+    List<List<String>> tokenLists = texts.stream().map(ErrorTemplates::splitTokens).toList();
     int tokenCount = tokenLists.stream().mapToInt(List::size).max().orElseThrow();
     StringBuilder template = new StringBuilder();
     int varyingCount = 0;

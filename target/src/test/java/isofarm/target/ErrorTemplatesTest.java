@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErrorTemplatesTest {
   private final ErrorTemplates templates = new ErrorTemplates();
@@ -42,6 +43,29 @@ class ErrorTemplatesTest {
         List.of("ERR checksum mismatch", "ERR index corrupt", "ERR segment is lost")) {
       assertThat(templates.generalizeText("GET", text)).isEqualTo(text);
     }
+  }
+
+  @Test
+  void wordInPlaceOfTheNumberOfAFloodStaysDistinct() {
+    addFlood("ERR segment %d", 1_000_000);
+
+    for (String text : List.of("ERR segment corrupt", "ERR segment missing")) {
+      assertThat(templates.generalizeText("GET", text)).isEqualTo(text);
+    }
+  }
+
+  @Test
+  void floodOfNumbersAndWordsHasFewKeys() {
+    assertThat(addFlood("ERR segment %x", 1_000_000)).hasSizeLessThan(24);
+  }
+
+  @Test
+  @ExpectedToFail(value = "rare-error-in-a-flood", withExceptions = AssertionError.class)
+  void wordInPlaceOfTheNameOfAFloodStaysDistinct() {
+    addFlood("ERR segment s%x", 1_000_000);
+
+    assertThat(templates.generalizeText("GET", "ERR segment corrupt"))
+        .isEqualTo("ERR segment corrupt");
   }
 
   @Test
