@@ -6,6 +6,7 @@ import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.history.step.TransactionMode;
 import isofarm.history.step.Verb;
+import isofarm.shrinker.feature.FaultSites;
 import isofarm.shrinker.feature.OperationEdits;
 import isofarm.shrinker.phenomenon.Occurrence;
 import isofarm.shrinker.phenomenon.Trace;
@@ -33,14 +34,18 @@ record Complexity(Occurrence occurrence) {
       occurrence.core().stream()
           .filter(
               access ->
-                  access.verb().isRead() && !trace.listActiveFaults(access.stepIndex()).isEmpty())
+                  access.verb().isRead()
+                      && FaultSites.findFaultedReadIndex(occurrence, access.stepIndex())
+                          .isPresent())
           .count(),
       occurrence.core().stream()
           .filter(access -> access.verb().isRead() && access.hasWaited())
           .count(),
       ScheduleOrder.countComposites(trace.getSteps()),
       countSteps(step -> step.hasVerb(Verb.SCAN) || step.hasVerb(Verb.APPEND)),
-      countSteps(Complexity::hasEffect) - countIndexes(trace::isPrivateRead),
+      countSteps(Complexity::hasEffect)
+          - countIndexes(trace::isPrivateRead)
+          - countIndexes(index -> FaultSites.isOutageWait(trace, index)),
       countSteps(Step::isBlocked)
           + countSteps(Step::raced)
           + countSteps(step -> step.reply() instanceof Reply.Failure)

@@ -3,10 +3,14 @@ package isofarm.shrinker.feature;
 import isofarm.history.step.Action;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Transaction;
-import isofarm.history.step.Verb;
+import isofarm.shrinker.phenomenon.Occurrence;
 import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.schedule.ScheduleEditor;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Detects faults, and how the core depends on them. */
@@ -34,11 +38,11 @@ public final class FaultSites {
    * Returns whether this is a short sleep in a sandboxed schedule with faults. In other findings of
    * the same bug, a wait for a reply or for a recovery takes its place.
    */
-  static boolean isOutageWait(Site site) {
-    return site.getStep().action() instanceof Action.Sleep sleep
+  public static boolean isOutageWait(Trace trace, int index) {
+    return trace.getStep(index).action() instanceof Action.Sleep sleep
         && sleep.millis() < MAX_OUTAGE_WAIT_MILLIS
-        && site.getTrace().getFaults().getFaultCount() > 0
-        && SandboxSteps.findSeed(site.getTrace().getSteps()).isPresent();
+        && trace.getFaults().getFaultCount() > 0
+        && SandboxSteps.findSeed(trace.getSteps()).isPresent();
   }
 
   static boolean isNamedFault(Site site) {
@@ -99,17 +103,50 @@ public final class FaultSites {
     return site.isCore()
         && site.getStep().request().verb().isRead()
         && site.occurrence().core().stream().allMatch(access -> access.stepIndex() <= site.index())
-        && !site.getTrace().listActiveFaults(site.index()).isEmpty();
+        && findFaultedReadIndex(site.occurrence(), site.index()).isPresent();
+  }
+
+  /**
+   * Returns the first step that can fix the result of the read at {@code readIndex} while a fault
+   * is active. That is its BEGIN, which can take the snapshot, if the other transactions of the
+   * core have ended by then.
+   */
+  public static OptionalInt findFaultedReadIndex(Occurrence occurrence, int readIndex) {
+    Trace trace = occurrence.trace();
+    Transaction reader = trace.findTransaction(readIndex);
+    int beginIndex = reader == null ? readIndex : reader.id();
+    boolean followsCore =
+        occurrence.core().stream()
+            .allMatch(
+                access ->
+                    access.transaction().id() == beginIndex || access.commitIndex() < beginIndex);
+    return IntStream.of(followsCore ? beginIndex : readIndex, readIndex)
+        .filter(index -> !trace.listActiveFaults(index).isEmpty())
+        .findFirst();
+  }
+
+  /**
+   * Returns the edit that prolongs the faults which are active at {@code index}, if the schedule is
+   * sandboxed and ends one of them later.
+   */
+  static Optional<Edit> prolongFaults(Trace trace, int index) {
+    return trace.getFaults().getEndIndexesByFault().headMap(index).values().stream()
+        .filter(endIndex -> index < endIndex && endIndex < trace.countSteps())
+        .min(Comparator.naturalOrder())
+        .filter(unused -> SandboxSteps.findSeed(trace.getSteps()).isPresent())
+        .map(
+            endIndex ->
+                editor ->
+                    editor.insertBefore(
+                        endIndex,
+                        ScheduleEditor.createStep(0, new Action.Sleep(PROLONGED_FAULT_MILLIS))));
   }
 
   /** A lost write is still missing after the recovery, whereas a stale replica has caught up. */
   static List<Edit> endFaultsBeforeRead(Site site) {
     int node = site.getTrace().getFaults().getNode(site.getStep().session());
-    int index =
-        site.getTrace().getStep(site.index() - 1).hasVerb(Verb.BEGIN)
-            ? site.index() - 1
-            : site.index();
-    List<Action> recovery = listRecoveryActions(site.getTrace(), site.index(), List.of(node));
+    int index = findFaultedReadIndex(site.occurrence(), site.index()).orElseThrow();
+    List<Action> recovery = listRecoveryActions(site.getTrace(), index, List.of(node));
     // A read that waited can have served only to prolong the fault beyond a timeout.
     List<Action> laterRecovery =
         Stream.concat(Stream.of(new Action.Sleep(PROLONGED_FAULT_MILLIS)), recovery.stream())

@@ -192,9 +192,10 @@ public final class InterleavingEdits {
         editor -> editor.removeStep(site.index()));
   }
 
+  /** During a fault, a used session can serve only to make a timeout expire sooner. */
   static List<Edit> moveToNewSession(Site site) {
     Transaction transaction = site.findBegunTransaction().orElseThrow();
-    return List.of(
+    Edit move =
         editor -> {
           int session = editor.allocateSession();
           transaction
@@ -208,7 +209,17 @@ public final class InterleavingEdits {
                   transaction.id(), ScheduleEditor.createStep(session, step.action()));
             }
           }
-        });
+        };
+    List<Edit> edits = new ArrayList<>(List.of(move));
+    FaultSites.prolongFaults(site.getTrace(), site.index())
+        .ifPresent(
+            prolongation ->
+                edits.add(
+                    editor -> {
+                      move.applyEdit(editor);
+                      prolongation.applyEdit(editor);
+                    }));
+    return edits;
   }
 
   /**

@@ -105,7 +105,8 @@ public enum WorkloadFeature {
   SLEEP(
       Rank.EVENT,
       "elapsed time",
-      hasAction(Action.Sleep.class).and(Predicate.not(FaultSites::isOutageWait)),
+      hasAction(Action.Sleep.class)
+          .and(site -> !FaultSites.isOutageWait(site.getTrace(), site.index())),
       OperationEdits::removeStatement),
   BACKGROUND_WORK(Rank.EVENT, "background work"),
   DISCONNECT(
