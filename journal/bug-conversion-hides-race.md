@@ -47,18 +47,40 @@ Fuzzing the baseline would give the missing evidence, but it doubles the campaig
 
 A rare added race with the same reads can thus pass under a named baseline. That is the open bug named-baseline-hides-rare-race.
 
+## A rebuild, and the rate
+
+Two false passes remained, which the author had listed. A converted finding counted only against its own build, so a rebuild that kept the added race passed unless it sighted it again (rebuild-hides-converted-race).
+And once both builds had a converted finding, no rate was compared. Both have one cause: the gate had no record of native runs, and the case says nothing about the native failure.
+
+Each campaign now counts its native runs, and those with a sighting by fingerprint. `ConversionRule` uses them.
+
+| rule | result |
+| --- | --- |
+| An unexplained converted finding since the waiver counts against later builds, like any failure that no replay decides. It lapses by native sightings: at once if three runs showed it, and after three nights if one did. | Exit code 3. A new muting or acceptance ends it. |
+| The native runs of the finding's campaign sight its fingerprint over ten times as often as those of the waived build, per run and per commit, and equal rates have a probability below 1e-5. That takes about 22 runs against one. | Exit code 3, since the load of a machine also changes that rate. |
+| A named baseline needs a converted finding too, if a campaign of the name still has its native counts. | Exit code 3. |
+
+The rules look at every finding of the cause, because a converted finding is usually a duplicate, which no later campaign retests. That showed a third defect: archiving dropped such a duplicate of an *accepted* campaign,
+so that after three nights every converted finding gave exit code 3. The latest one of each waived build now stays.
+
+| option | why not |
+| --- | --- |
+| Use the existing counts of runs with a sighting. | They include the sandboxed runs, which sight the waived race every night. Nothing would lapse, and they would dilute the rate. |
+| Let native sightings of the fingerprint on the waived build replace its converted finding. | That is coverage by a fingerprint. The counts only ever withdraw a coverage. |
+| Exit code 3 for every converted finding under a named baseline. | That was the first version, above. |
+
+**Cost.** Format 6 gains two fields of a campaign. A muted race that the muted campaign's native runs missed now gives exit code 3 for up to three nights instead of one, unless it is muted again. An evaluation of the gate reads the peers of each cause once for each waiver; I did not measure that.
+
 ## What remains
 
-If native runs of both builds show the failure, and its history hardly ever fails again, no rate is compared. An added race can then still pass as the waived one.
+An added race passes if the waived build's native runs show a waived race, and its anomaly becomes less than ten times as frequent. A flood of another old bug with that fingerprint hides any increase.
+A named baseline that no campaign has fuzzed gives the same input for its own race as for an added one. Replays cannot replace that fuzzing: a race that one of N runs showed needs about 3N of them.
 
 A muted race that the muted campaign's native runs missed by chance gives exit code 3 on the first build whose native runs show it.
 
-A converted finding counts only against its own build, so a rebuild that keeps the added race passes if it does not sight it. That is the open bug rebuild-hides-converted-race.
-Its case shows the waived race, and fails whether or not the added one was fixed. Counting it against later builds would give both exit code 3 until the next muting, so that was not built.
-
 ## Tests
 
-`ConvertedFindingTest`, `BackgroundConversionTest.intermittentNativeHistoryGetsAWaivedRaceOnlyIfItFailsThereToo` and `BackgroundConversionTest.nativeHistoryThatKeepsFailingGetsAWaivedRaceOnlyIfItFailsThereToo`.
+`ConvertedFindingTest`, `NativeRaceTest`, `BackgroundConversionTest.intermittentNativeHistoryGetsAWaivedRaceOnlyIfItFailsThereToo` and `BackgroundConversionTest.nativeHistoryThatKeepsFailingGetsAWaivedRaceOnlyIfItFailsThereToo`.
 
 ## Cost
 

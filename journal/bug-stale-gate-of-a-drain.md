@@ -12,4 +12,8 @@
 
 **Cost.** While a drain overlaps the fuzzing of the same name, seeds cause evaluations as the drain's own results do. I did not measure this.
 
-**What remains.** A campaign that still fuzzes gets such a comparison late: at the next finding, result of a replay or change of phase, and so at the start of its drain at the latest. The simulation does not exempt that delay, so a seed can still fail on it. Its seeds 28, 35 and 37 did before the fix. After it, 92 further seeds passed, these three included.
+**A campaign that still fuzzes** got such a comparison only at the next finding, result of a replay or change of phase, and so at the start of its drain at the latest. No verdict depends on that delay.
+Its first 32 seeds, and then 16 seeds in each doubling, now invalidate the gate too. That is about 270 more evaluations for a million seeds, at 20 to 200 ms each, and bounds the delay by a sixteenth of the seeds so far.
+An exact rule would evaluate the gate at the rate of seeds for as long as a finding is `NOT_SIGHTED`, which can be all night.
+
+The simulation allowed the cache to lack a lapse of the latest seed. It now also allows a fuzzing campaign to lack a comparison of a `NOT_SIGHTED` finding after that seed, and nothing else. The test above runs for both phases.

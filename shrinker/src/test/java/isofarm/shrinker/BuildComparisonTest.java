@@ -25,6 +25,7 @@ import isofarm.verdict.FindingFacts;
 import isofarm.verdict.Gate;
 import isofarm.verdict.GateInput;
 import isofarm.verdict.Guarantee;
+import isofarm.verdict.NativeRuns;
 import isofarm.verdict.ReplayOutcome;
 import isofarm.verdict.Waiver;
 import java.util.List;
@@ -271,7 +272,19 @@ class BuildComparisonTest {
         new GateInput(
             List.of(
                 new CampaignFacts(
-                    0, tested, guarantee, 1, 1, true, Map.of(), Map.of(), true, null, Set.of(),
+                    0,
+                    tested,
+                    guarantee,
+                    1,
+                    1,
+                    true,
+                    Map.of(),
+                    Map.of(),
+                    true,
+                    false,
+                    NativeRuns.NONE,
+                    null,
+                    Set.of(),
                     Set.of())),
             List.of(
                 new FindingFacts("f", "s", 0, "a", "print", "cause", null, "", false, null, false)),

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sightingRunCounts the number of runs with a sighting, by fingerprint
  * @param hasAllSightings whether {@code sightingRunCounts} lacks no fingerprint that the present
  *     search and checker would have given
+ * @param hasOutdatedKeys whether it ended before format 6
  * @param openRetestIds null while it runs, and then {@link Gate#listOpenRetestIds} as of its end,
  *     so that later waivers and campaigns do not change which retests it needed
  * @param uncomparedBuilds the waived builds on which its triage could not replay the sightings, so
@@ -30,6 +31,8 @@ public record CampaignFacts(
     Map<String, Long> sightingCounts,
     Map<String, Long> sightingRunCounts,
     boolean hasAllSightings,
+    boolean hasOutdatedKeys,
+    NativeRuns nativeRuns,
     @Nullable Set<String> openRetestIds,
     Set<BuildId> uncomparedBuilds,
     Set<BuildId> lateBuilds) {}

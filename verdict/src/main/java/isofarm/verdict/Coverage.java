@@ -25,7 +25,9 @@ public record Coverage(Reason reason, @Nullable Waiver waiver) {
     INCOMPARABLE("the waived build cannot run its schedule, or fails it in another way"),
     UNDECIDED_MATCH("no experiment on the muted build could tell whether it is the muted race"),
     NO_NATIVE_RACE(
-        "a native run showed it, and no native run of the waived build showed a waived race, so its case may be that of another race"),
+        "a native run of this or a recent build showed it, and no native run of the waived build showed a waived race, so its case may be that of another race"),
+    LOWER_NATIVE_RATE(
+        "native runs showed it over ten times as often as those of the waived build, so its case may be that of another race"),
     NEEDS_ACCEPTANCE("no build has been accepted"),
     ENDED("a build tested since the waiver has passed it"),
     CHANGED_SINCE(

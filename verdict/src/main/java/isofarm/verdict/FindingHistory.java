@@ -68,12 +68,16 @@ final class FindingHistory {
     keepEarlierFixes(guarantee);
   }
 
-  /** Other limits or another timeout do not undo a fix on an earlier build, which ends a waiver. */
+  /**
+   * Another guarantee does not undo a fix on an earlier build, which ends a waiver. An absence at a
+   * level of neither the finding nor the evaluated campaign is no fix.
+   */
   private void keepEarlierFixes(Guarantee guarantee) {
     for (Replay replay : replays) {
       BitSet positions = campaigns.getPositions(replay.build());
       if (replay.outcome() == ReplayOutcome.ABSENT
-          && replay.guarantee().hasSameModel(guarantee)
+          && (replay.guarantee().hasSameIsolation(guarantee)
+              || replay.guarantee().hasSameIsolation(origin.guarantee()))
           && !evidenceByBuild.containsKey(replay.build())
           && !positions.get(campaigns.getTestedPosition())
           && !positions.intersects(sightedPositions)) {
@@ -83,20 +87,21 @@ final class FindingHistory {
   }
 
   /**
-   * Other limits or another timeout ask for a retest on the build that has failed. Only an absence
-   * or a declared limit then ends the failure; a retest that decides nothing does not.
+   * Another model, limit or timeout asks for a retest on the build that has failed. Only an
+   * absence, or a retest that finds the failure allowed, then ends it; one that decides nothing
+   * does not.
    */
   private void restoreUnrefutedFailure(Guarantee guarantee) {
     BuildId tested = campaigns.getTestedCampaign().build();
     ReplayOutcome outcome = getEvidence(tested).outcome();
     boolean hasFailed =
-        (origin.build().equals(tested) && origin.guarantee().hasSameModel(guarantee))
+        (origin.build().equals(tested) && origin.guarantee().hasSameIsolation(guarantee))
             || replays.stream()
                 .anyMatch(
                     replay ->
                         replay.outcome() == ReplayOutcome.REPRODUCED
                             && replay.build().equals(tested)
-                            && replay.guarantee().hasSameModel(guarantee));
+                            && replay.guarantee().hasSameIsolation(guarantee));
     if (hasFailed
         && (outcome == ReplayOutcome.UNDECIDABLE
             || outcome == ReplayOutcome.UNSUPPORTED

@@ -61,6 +61,10 @@ final class FindingIndex {
         .map(successor -> findSuccessor(successor).orElse(successor));
   }
 
+  List<FindingHistory> listByKey(String key) {
+    return historiesByKey.getOrDefault(key, List.of());
+  }
+
   List<FindingHistory> listByFingerprint(String fingerprint) {
     return historiesByFingerprint.getOrDefault(fingerprint, List.of());
   }
@@ -96,7 +100,7 @@ final class FindingIndex {
     return finding.cause() == null
         ? sighted
         : Stream.concat(
-                historiesByKey.getOrDefault(formatKey(finding), List.of()).stream(),
+                listByKey(formatKey(finding)).stream(),
                 sighted.stream().filter(each -> each.finding.cause() == null))
             .toList();
   }

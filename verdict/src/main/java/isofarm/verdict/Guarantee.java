@@ -9,13 +9,14 @@ package isofarm.verdict;
  */
 public record Guarantee(
     String isolation, String model, String limits, String timeouts, String faultTolerance) {
-  public boolean hasSameModel(Guarantee other) {
-    return isolation.equals(other.isolation) && model.equals(other.model);
+  public boolean hasSameIsolation(Guarantee other) {
+    return isolation.equals(other.isolation);
   }
 
   /** Returns whether both judge a failure of the type {@code anomaly} alike. */
   public boolean agreesWith(Guarantee other, String anomaly) {
-    return hasSameModel(other)
+    return hasSameIsolation(other)
+        && model.equals(other.model)
         && faultTolerance.equals(other.faultTolerance)
         && (!anomaly.equals("error-reply") || limits.equals(other.limits))
         && (!anomaly.equals("hang") || timeouts.equals(other.timeouts));

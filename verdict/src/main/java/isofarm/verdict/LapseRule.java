@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when fuzzing has replaced the retest of a finding that replay cannot decide. */
@@ -68,6 +69,27 @@ final class LapseRule {
   }
 
   /**
+   * Like {@link #hasLapsed}, for the native failure of a converted finding. Neither its case nor a
+   * sandboxed run shows that failure. Another bug can keep its fingerprint in the native runs, so
+   * the lapse of a single run suffices too.
+   */
+  boolean hasNativeFailureLapsed(FindingHistory converted) {
+    IntToLongFunction countRuns =
+        position ->
+            campaigns
+                .getCampaign(position)
+                .nativeRuns()
+                .countSightingRuns(converted.finding.fingerprint());
+    BitSet positions =
+        listLapsedPositions(
+            converted,
+            Math.max(1, countRuns.applyAsLong(converted.originPosition)),
+            position -> countRuns.applyAsLong(position) > 0);
+    positions.or(listLapsedPositions(converted, 1, position -> false));
+    return positions.get(campaigns.getTestedPosition());
+  }
+
+  /**
    * Returns the positions at which {@code histories} had failed, and each of those found so far was
    * absent or had lapsed.
    */
@@ -116,31 +138,34 @@ final class LapseRule {
    */
   BitSet listLapsedPositions(FindingHistory history) {
     String fingerprint = history.finding.fingerprint();
+    IntPredicate isFailing = history.failingPositions::get;
     BitSet positions =
         listLapsedPositions(
             history,
             Math.max(1, history.origin.sightingRunCounts().getOrDefault(fingerprint, 1L)),
-            position ->
-                campaigns.getCampaign(position).sightingRunCounts().containsKey(fingerprint));
+            isFailing.or(
+                position ->
+                    campaigns.getCampaign(position).sightingRunCounts().containsKey(fingerprint)));
     // The sightings of another, reliable bug with this fingerprint would prevent a lapse for ever.
     // Only the stored findings tell the two apart, and only one run is known to have shown this
     // one.
     findings
         .findUnexplainedPositions(fingerprint)
-        .ifPresent(unexplained -> positions.or(listLapsedPositions(history, 1, unexplained::get)));
+        .ifPresent(
+            unexplained ->
+                positions.or(listLapsedPositions(history, 1, isFailing.or(unexplained::get))));
     return positions;
   }
 
   private BitSet listLapsedPositions(
-      FindingHistory history, long runCount, IntPredicate isSighted) {
+      FindingHistory history, long runCount, IntPredicate hasFailed) {
     long[] commitCounts =
         commitCountsByOrigin.computeIfAbsent(history.originPosition, this::listCommitCounts);
     double neededCount = Math.max(1, history.origin.commitCount()) * computeLapseFactor(runCount);
     BitSet positions = new BitSet();
     long commitCount = 0;
     for (int position = history.originPosition + 1; position < commitCounts.length; position++) {
-      boolean hasFailed = history.failingPositions.get(position) || isSighted.test(position);
-      commitCount = hasFailed ? 0 : commitCount + commitCounts[position];
+      commitCount = hasFailed.test(position) ? 0 : commitCount + commitCounts[position];
       positions.set(position, commitCount >= neededCount);
     }
     return positions;

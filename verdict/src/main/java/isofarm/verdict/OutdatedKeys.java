@@ -1,21 +1,48 @@
 package isofarm.verdict;
 
-import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Up to format 5, a cause with a fault also had conditions in its key that are now variants. */
+/** The keys that some causes with a fault had up to format 5. */
 final class OutdatedKeys {
   private static final String TIME_OR_VOLUME =
       "sleep|long-value|many-writes|large-transaction|many-operations";
 
   private OutdatedKeys() {}
 
-  /** Returns the key that the schedules of {@code key} get now, if that is another. */
-  static Optional<String> findSuccessor(String key) {
+  /** Returns the other keys that the schedules of a listed finding can get now. */
+  static Stream<String> streamSuccessors(FindingHistory listed, FindingIndex findings) {
+    String key = FindingIndex.formatKey(listed.finding);
+    String shortKey = removeImpliedConditions(key);
+    // These keys existed before. One that an old campaign has shown needs a muting of its own.
+    Stream<String> renamedKeys =
+        streamUnreachableNodeKeys(shortKey)
+            .filter(unused -> listed.origin.hasOutdatedKeys())
+            .filter(
+                renamed ->
+                    findings.listByKey(renamed).stream()
+                        .noneMatch(each -> each.origin.hasOutdatedKeys()));
+    return Stream.concat(Stream.of(shortKey), renamedKeys).filter(each -> !each.equals(key));
+  }
+
+  /** Beside a fault, these conditions are now variants. */
+  private static String removeImpliedConditions(String key) {
     String successor = key.contains("+fault:") ? removeConditions(key, TIME_OR_VOLUME) : key;
-    if (key.contains("+fault:hold-")) {
-      successor = removeConditions(successor, "race:overlapping-steps");
-    }
-    return Optional.of(successor).filter(each -> !each.equals(key));
+    return key.contains("+fault:hold-")
+        ? removeConditions(successor, "race:overlapping-steps")
+        : successor;
+  }
+
+  /** A longer fault can now replace a used session, and a BEGIN in the fault counts as its read. */
+  private static Stream<String> streamUnreachableNodeKeys(String key) {
+    return Stream.of(key, removeConditions(key, "reused-session"))
+        .filter(each -> each.contains("+unreachable-node"))
+        .flatMap(
+            each ->
+                Stream.of(
+                    each,
+                    removeConditions(each, "read-during-fault")
+                        .replaceFirst(
+                            "\\+unreachable-node(\\+repeated-fault)?", "$0+read-during-fault")));
   }
 
   private static String removeConditions(String key, String namePattern) {

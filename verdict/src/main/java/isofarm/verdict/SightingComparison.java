@@ -52,6 +52,42 @@ final class SightingComparison {
         <= CLEAN_BUILD_ERROR_PROBABILITY;
   }
 
+  boolean hasNativeRuns(BuildId build) {
+    return campaigns.getPositions(build).stream()
+        .anyMatch(position -> campaigns.getCampaign(position).nativeRuns().runCount() > 0);
+  }
+
+  /**
+   * Returns whether the native runs of the finding's campaign sighted its fingerprint far more
+   * often than those of {@code build}. A flood shortens runs, so that must also hold per commit.
+   */
+  boolean exceedsNativeRate(FindingHistory history, BuildId build) {
+    String fingerprint = history.finding.fingerprint();
+    Evidence own = countNativeRuns(history.origin, fingerprint);
+    Evidence other = Evidence.NONE;
+    double otherCommitCount = 0;
+    for (CampaignFacts campaign : streamSearches(build, history.origin).toList()) {
+      if (campaign.nativeRuns().runCount() > 0) {
+        other = other.addEvidence(countNativeRuns(campaign, fingerprint));
+        otherCommitCount += campaign.commitCount();
+      }
+    }
+    double factor = WaiverRule.TIMING_RATE_FACTOR;
+    return own.getHitRate() > factor * other.getHitRate()
+        && own.hitCount() * otherCommitCount
+            > factor * other.hitCount() * history.origin.commitCount()
+        && own.computeExcessProbability(other) <= WaiverRule.DECISIVE_PROBABILITY;
+  }
+
+  private static Evidence countNativeRuns(CampaignFacts campaign, String fingerprint) {
+    NativeRuns runs = campaign.nativeRuns();
+    return new Evidence(
+        ReplayOutcome.REPRODUCED,
+        (int) runs.runCount(),
+        (int) runs.countSightingRuns(fingerprint),
+        /* isControlled= */ false);
+  }
+
   private Stream<CampaignFacts> streamSearches(BuildId build, CampaignFacts origin) {
     return campaigns.getPositions(build).stream()
         .mapToObj(campaigns::getCampaign)

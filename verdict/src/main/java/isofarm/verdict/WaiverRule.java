@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether one waiver covers a finding. */
 final class WaiverRule {
   // A night compares about 100 rates, so equal builds differ decisively once in 1,000 nights.
-  private static final double DECISIVE_PROBABILITY = 1e-5;
+  static final double DECISIVE_PROBABILITY = 1e-5;
   private static final double SUSPICIOUS_PROBABILITY = 1e-2;
 
   /** Fewer runs on the waived build cannot show a rate below that of a reliable case. */
@@ -37,6 +37,7 @@ final class WaiverRule {
   private final LapseRule lapses;
   private final SightingComparison sightings;
   private final RaceMatches matches;
+  private final ConversionRule conversions;
   private final BitSet laterPositions = new BitSet();
   private final List<FindingHistory> listedFindings;
   private final Set<String> listedKeys = new HashSet<>();
@@ -65,6 +66,8 @@ final class WaiverRule {
     this.campaigns = campaigns;
     this.findings = findings;
     this.lapses = waiver.kind() == Waiver.Kind.REPORTED ? lapses : lapses.getStrictRule();
+    conversions =
+        new ConversionRule(waiver, this::listsOwnKey, campaigns, findings, lapses, sightings);
     IntStream.rangeClosed(0, campaigns.getTestedPosition())
         .filter(position -> campaigns.getCampaign(position).index() >= waiver.firstFixIndex())
         .forEach(laterPositions::set);
@@ -72,8 +75,7 @@ final class WaiverRule {
     listedFindings = listFindings();
     for (FindingHistory listed : listedFindings) {
       listedKeys.add(FindingIndex.formatKey(listed.finding));
-      OutdatedKeys.findSuccessor(FindingIndex.formatKey(listed.finding))
-          .ifPresent(successorKeys::add);
+      OutdatedKeys.streamSuccessors(listed, findings).forEach(successorKeys::add);
       listedFingerprints.add(listed.finding.fingerprint());
       listedAnomalies.add(listed.finding.anomaly());
       String cause = listed.finding.cause();
@@ -146,11 +148,12 @@ final class WaiverRule {
         return new Coverage(Reason.LATE_WAIVER, waiver);
       }
     }
-    if (isListed && coverage.isCovered() && lacksNativeRace(history)) {
-      return new Coverage(Reason.NO_NATIVE_RACE, waiver);
-    }
-    if (isListed && coverage.isCovered() && findSkippedCampaign(history).isPresent()) {
-      return new Coverage(Reason.NEEDS_RETEST_SINCE, waiver);
+    if (isListed && coverage.isCovered()) {
+      return findSkippedCampaign(history)
+          .map(unused -> Reason.NEEDS_RETEST_SINCE)
+          .or(() -> conversions.findUncoveredReason(history.finding))
+          .map(reason -> new Coverage(reason, waiver))
+          .orElse(coverage);
     }
     if (isListed || !(coverage.isCovered() || coverage.reason() == Reason.TOO_RARE)) {
       return coverage;
@@ -161,25 +164,6 @@ final class WaiverRule {
     return new Coverage(
         history.finding.cause() == null ? Reason.NEEDS_REDUCTION : Reason.NEEDS_LISTED_CAUSE,
         waiver);
-  }
-
-  /**
-   * The case of a converted finding shows only that a waived race can give its reads. It stands for
-   * the finding if that race is known to fail native runs of the waived build too. No user renews a
-   * reported waiver, and no campaign fuzzes a named baseline, so those could never get this
-   * evidence.
-   */
-  private boolean lacksNativeRace(FindingHistory history) {
-    BuildId build = history.origin.build();
-    return history.finding.isConverted()
-        && waiver.kind() != Waiver.Kind.REPORTED
-        && build.equals(campaigns.getTestedCampaign().build())
-        && !build.equals(waiver.build())
-        && waiver.campaignIndex() != campaigns.getTestedCampaign().index()
-        && findings.listHistories().stream()
-            .filter(each -> each.finding.isConverted())
-            .noneMatch(
-                each -> each.origin.build().equals(waiver.build()) && listsOwnKey(each.finding));
   }
 
   /** Returns whether no listed finding with {@code fingerprint} has a cause, and one can get it. */
@@ -281,20 +265,19 @@ final class WaiverRule {
     if (!decideCoverage(history).isCovered()) {
       return Stream.empty();
     }
-    Optional<String> key = Optional.of(FindingIndex.formatKey(history.finding));
+    String key = FindingIndex.formatKey(history.finding);
     List<String> matchedCauses =
         listExperiments(history.finding).stream()
             .filter(each -> findOutcome(each).equals(Optional.of(MatchOutcome.SAME_BUG)))
             .map(MissingMatch::mutedCause)
             .toList();
     return listedFindings.stream()
-        .map(listed -> listed.finding)
         .filter(
             listed ->
-                Objects.equals(listed.cause(), history.finding.cause())
-                    || OutdatedKeys.findSuccessor(FindingIndex.formatKey(listed)).equals(key)
-                    || matchedCauses.contains(listed.cause()))
-        .map(FindingFacts::id);
+                Objects.equals(listed.finding.cause(), history.finding.cause())
+                    || OutdatedKeys.streamSuccessors(listed, findings).anyMatch(key::equals)
+                    || matchedCauses.contains(listed.finding.cause()))
+        .map(listed -> listed.finding.id());
   }
 
   /** Returns the finding or its successor, if the waiver lists it only as a possible race. */

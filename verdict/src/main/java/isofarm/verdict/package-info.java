@@ -24,7 +24,9 @@
  *       it.
  *   <li>The failure's schedule also fails on the waived build, in the same way and not far less
  *       often. A schedule that is too rare, or that this build cannot run or fails in another way,
- *       is undecided. Only fuzzing of that build without a sighting can then refute the waiver.
+ *       is undecided. Only fuzzing of that build without a sighting can then refute the waiver. If
+ *       a native finding has got a sandboxed case, the {@code ConversionRule} also compares the
+ *       native runs of the two builds.
  *   <li>No build since the waiver has fixed the bug. A build has fixed it if it passed all retested
  *       schedules with that cause, or this schedule if that always failed before.
  * </ol>

@@ -3,6 +3,7 @@ package isofarm.verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -21,7 +23,8 @@ class ConvertedFindingTest {
 
   private final List<FindingFacts> findings = new ArrayList<>();
 
-  private boolean isBaselineNamed;
+  private final Map<Integer, NativeRuns> nativeRunsByIndex = new HashMap<>();
+  private String baselineName;
 
   ConvertedFindingTest() {
     addFinding(0, WAIVED_CAUSE, false);
@@ -45,16 +48,24 @@ class ConvertedFindingTest {
             isConverted));
   }
 
+  /** The campaign has had 1,000 native runs. */
+  private void setNativeSightings(int campaignIndex, long sightingRunCount) {
+    nativeRunsByIndex.put(
+        campaignIndex, new NativeRuns(1000, Map.of("stale-read", sightingRunCount)));
+  }
+
   /** Returns the verdict of the last campaign. Those after the first test {@code buildNames}. */
   private ExitStatus decideExit(Waiver.Kind kind, String... buildNames) {
     SimulatedFarm farm = new SimulatedFarm(new Random(1), UnaryOperator.identity());
     BuildId waived = farm.startCampaign(new Build("waived", Map.of())).build.getId();
-    if (isBaselineNamed) {
-      waived = new BuildId("main");
+    if (baselineName != null) {
+      waived = new Build(baselineName, Map.of()).getId();
     }
     for (String name : buildNames) {
       farm.startCampaign(new Build(name, Map.of())).openRetestIds = Set.of();
     }
+    farm.campaigns.forEach(
+        each -> each.nativeRuns = nativeRunsByIndex.getOrDefault(each.index, NativeRuns.NONE));
     List<Replay> replays = new ArrayList<>();
     for (FindingFacts finding : findings) {
       replays.add(createReplay(finding, waived, buildNames.length));
@@ -66,7 +77,7 @@ class ConvertedFindingTest {
         new Waiver(
             kind,
             waived,
-            isBaselineNamed ? buildNames.length : 0,
+            baselineName != null ? buildNames.length : 0,
             kind == Waiver.Kind.ACCEPTED ? List.of() : List.of("f0"));
     return Gate.evaluateCampaign(
             new GateInput(
@@ -108,7 +119,7 @@ class ConvertedFindingTest {
 
   @Test
   void convertedFindingPassesIfANamedBaselineFailsItsCase() {
-    isBaselineNamed = true;
+    baselineName = "main";
     addFinding(1, WAIVED_CAUSE, true);
 
     assertThat(decideExit(Waiver.Kind.ACCEPTED, "branch")).isEqualTo(ExitStatus.PASSED);
@@ -118,7 +129,7 @@ class ConvertedFindingTest {
   @Test
   @ExpectedToFail(value = "named-baseline-hides-rare-race", withExceptions = AssertionError.class)
   void rareAddedRaceWithTheReadsOfOneOfANamedBaselineDoesNotPass() {
-    isBaselineNamed = true;
+    baselineName = "main";
     addFinding(1, WAIVED_CAUSE, true);
 
     assertThat(decideExit(Waiver.Kind.ACCEPTED, "branch")).isNotEqualTo(ExitStatus.PASSED);
@@ -139,21 +150,69 @@ class ConvertedFindingTest {
     assertThat(decideExit(Waiver.Kind.MUTED, "changed")).isEqualTo(ExitStatus.PASSED);
   }
 
-  @Test
-  void convertedFindingCountsAgainstItsOwnBuildOnly() {
+  /** The gate gets the same input whether a rebuild has kept the added race or has fixed it. */
+  @ParameterizedTest
+  @EnumSource(names = {"MUTED", "ACCEPTED"})
+  void convertedFindingCountsAgainstLaterBuildsUntilItLapses(Waiver.Kind kind) {
     addFinding(1, WAIVED_CAUSE, true);
 
-    assertThat(decideExit(Waiver.Kind.MUTED, "changed", "changed"))
-        .isEqualTo(ExitStatus.INCONCLUSIVE);
-    assertThat(decideExit(Waiver.Kind.MUTED, "changed", "later")).isEqualTo(ExitStatus.PASSED);
+    assertThat(decideExit(kind, "b1", "b1")).isEqualTo(ExitStatus.INCONCLUSIVE);
+    assertThat(decideExit(kind, "b1", "b2")).isEqualTo(ExitStatus.INCONCLUSIVE);
+    assertThat(decideExit(kind, "b1", "b2", "b3")).isEqualTo(ExitStatus.INCONCLUSIVE);
+    assertThat(decideExit(kind, "b1", "b2", "b3", "b4")).isEqualTo(ExitStatus.PASSED);
+    assertThat(decideExit(kind, "b1", "b2", "b3", "b4", "b1")).isEqualTo(ExitStatus.INCONCLUSIVE);
+    assertThat(decideExit(kind, "b1", "waived")).isEqualTo(ExitStatus.PASSED);
   }
 
-  /** The gate gets the same input whether the rebuild has kept the added race or has fixed it. */
   @Test
-  @ExpectedToFail(value = "rebuild-hides-converted-race", withExceptions = AssertionError.class)
-  void rebuildThatKeepsAnAddedRaceWithoutSightingItDoesNotPass() {
+  void frequentNativeFailureLapsesOnTheFirstBuildWithoutIt() {
     addFinding(1, WAIVED_CAUSE, true);
+    setNativeSightings(1, 3);
+    assertThat(decideExit(Waiver.Kind.MUTED, "b1", "b2")).isEqualTo(ExitStatus.PASSED);
 
-    assertThat(decideExit(Waiver.Kind.MUTED, "changed", "later")).isNotEqualTo(ExitStatus.PASSED);
+    setNativeSightings(2, 1);
+    assertThat(decideExit(Waiver.Kind.MUTED, "b1", "b2")).isEqualTo(ExitStatus.INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,1,PASSED",
+    "1,12,PASSED",
+    "1,30,INCONCLUSIVE",
+    "0,30,INCONCLUSIVE",
+    "10,90,PASSED",
+    "10,110,INCONCLUSIVE"
+  })
+  void convertedFindingIsNotCoveredAtTenTimesTheNativeRate(
+      long waivedCount, long testedCount, ExitStatus expected) {
+    addFinding(0, WAIVED_CAUSE, true);
+    addFinding(1, WAIVED_CAUSE, true);
+    setNativeSightings(0, waivedCount);
+    setNativeSightings(1, testedCount);
+
+    assertThat(decideExit(Waiver.Kind.MUTED, "changed")).isEqualTo(expected);
+    assertThat(decideExit(Waiver.Kind.ACCEPTED, "changed")).isEqualTo(expected);
+  }
+
+  @Test
+  void waivedCampaignWithoutNativeCountsGivesNoRate() {
+    addFinding(0, WAIVED_CAUSE, true);
+    addFinding(1, WAIVED_CAUSE, true);
+    setNativeSightings(1, 100);
+
+    assertThat(decideExit(Waiver.Kind.MUTED, "changed")).isEqualTo(ExitStatus.PASSED);
+  }
+
+  @Test
+  void namedBaselineThatACampaignHasFuzzedNeedsANativeRace() {
+    baselineName = "waived";
+    setNativeSightings(0, 1);
+    addFinding(1, WAIVED_CAUSE, true);
+    assertThat(decideExit(Waiver.Kind.ACCEPTED, "branch")).isEqualTo(ExitStatus.INCONCLUSIVE);
+    assertThat(decideExit(Waiver.Kind.ACCEPTED, "branch", "other-branch"))
+        .isEqualTo(ExitStatus.PASSED);
+
+    addFinding(0, WAIVED_CAUSE, true);
+    assertThat(decideExit(Waiver.Kind.ACCEPTED, "branch")).isEqualTo(ExitStatus.PASSED);
   }
 }

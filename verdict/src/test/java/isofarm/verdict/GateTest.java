@@ -195,20 +195,28 @@ class GateTest {
     assertThat(script.runCommand("campaign b2 finds=B")).doesNotContain("introduced=1");
   }
 
-  /** The two keys are those of one bug, whose cases differ in an incidental condition. */
-  @Test
-  @ExpectedToFail(value = "muted-fault-bug-gets-new-key", withExceptions = AssertionError.class)
-  void mutedFaultBugPassesUnderAKeyWithAFurtherCondition() {
+  /** Between the muting and the last campaign, one more may show the new key. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', yes, '', 0",
+    "+reused-session, yes, '', 0",
+    "+reused-session, no, '', 1",
+    "'', no, '', 1",
+    "'', yes, finds=B, 1"
+  })
+  void mutingOfFormat5CoversTheKeyThatAPartitionBugGetsNow(
+      String oldSuffix, String isOutdated, String secondFinds, int exitCode) {
     ScenarioScript script = new ScenarioScript();
     Stream.of(
-            "bug A cause=partition timing=yes",
-            "bug B cause=partition+reused-session timing=yes form-of=A",
+            "bug A cause=stale+unreachable-node" + oldSuffix + " timing=yes",
+            "bug B cause=stale+unreachable-node+read-during-fault timing=yes",
             "build b1 A B",
-            "campaign b1 finds=A",
-            "mute f1")
+            "campaign b1 finds=A outdated=" + isOutdated,
+            "mute f1",
+            ("campaign b1 outdated=" + isOutdated + " " + secondFinds).strip())
         .forEach(script::runCommand);
 
-    assertThat(script.runCommand("campaign b1 finds=B")).startsWith("exit any=0");
+    assertThat(script.runCommand("campaign b1 finds=B")).startsWith("exit any=" + exitCode);
   }
 
   @Test

@@ -99,12 +99,18 @@ final class ScenarioScript {
     Campaign campaign = farm.startCampaign(build);
     String level = takeOption("isolation", campaign.guarantee.isolation());
     campaign.guarantee =
-        new Guarantee(level, level, takeOption("limits", ""), takeOption("timeout", ""), "");
+        new Guarantee(
+            level,
+            takeOption("model", level),
+            takeOption("limits", ""),
+            takeOption("timeout", ""),
+            "");
     campaign.commitCount = Long.parseLong(takeOption("commits", "" + campaign.commitCount));
     campaign.runCount = Long.parseLong(takeOption("seeds", "" + campaign.runCount));
     campaign.searchWidth = Integer.parseInt(takeOption("search", "1"));
     campaign.targetWidth = Integer.parseInt(takeOption("target", "1"));
     campaign.isComplete = takeFlag("complete", true);
+    campaign.hasOutdatedKeys = takeFlag("outdated", false);
     takeList("baseline").forEach(name -> farm.acceptBuild(builds.get(name), campaign));
     takeList("release").forEach(name -> farm.followRelease(builds.get(name), campaign));
     takeList("uncompared").forEach(name -> campaign.uncomparedBuilds.add(new BuildId(name)));

@@ -33,11 +33,13 @@ final class SimulatedFarm {
     final Set<BuildId> uncomparedBuilds = new HashSet<>();
     final Set<BuildId> lateBuilds = new HashSet<>();
     Guarantee guarantee = DEFAULT_GUARANTEE;
+    NativeRuns nativeRuns = NativeRuns.NONE;
     long runCount = 100;
     long commitCount = DEFAULT_COMMIT_COUNT;
     int searchWidth = 1;
     int targetWidth = 1;
     boolean isComplete = true;
+    boolean hasOutdatedKeys;
     Set<String> openRetestIds;
 
     Campaign(int index, Build build) {
@@ -207,6 +209,8 @@ final class SimulatedFarm {
                         each.sightingCounts,
                         each.sightingRunCounts,
                         /* hasAllSightings= */ true,
+                        each.hasOutdatedKeys,
+                        each.nativeRuns,
                         each.openRetestIds,
                         each.uncomparedBuilds,
                         each.lateBuilds))

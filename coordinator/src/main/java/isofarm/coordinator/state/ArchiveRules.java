@@ -189,13 +189,17 @@ final class ArchiveRules {
     campaign.caseIds.retainAll(state.findings.keySet());
     campaign.jobs.keySet().retainAll(jobIds);
     campaign.sightings.retainCounts(fingerprintKeys);
+    Set<Waiver.Kind> waiverKinds =
+        state.waivers.stream()
+            .filter(each -> each.campaignId().equals(campaign.getId()))
+            .map(WaiverRecord::kind)
+            .collect(Collectors.toSet());
     // The gate asks which fingerprints the campaign of an accepted build did not sight.
-    if (state.waivers.stream()
-        .noneMatch(
-            each ->
-                each.kind() == Waiver.Kind.ACCEPTED
-                    && each.campaignId().equals(campaign.getId()))) {
+    if (!waiverKinds.contains(Waiver.Kind.ACCEPTED)) {
       campaign.sightings.retainRunCounts(fingerprintKeys);
+      if (!waiverKinds.contains(Waiver.Kind.MUTED)) {
+        campaign.sightings.retainNativeRunCounts(fingerprintKeys);
+      }
     }
     campaign
         .grouping

@@ -21,7 +21,10 @@ final class BuildFailures {
   private final CampaignGate result;
   private final CampaignSeries series;
 
-  /** The campaigns with the same build, level and model, including the evaluated one. */
+  /**
+   * The campaigns with the same build and level, and no stronger model, including the evaluated
+   * one.
+   */
   private final List<CampaignRecord> campaigns;
 
   BuildFailures(CampaignGate result) {
@@ -30,7 +33,9 @@ final class BuildFailures {
     campaigns =
         series.campaigns.stream()
             .filter(each -> each.getBuildId().equals(result.campaign.getBuildId()))
-            .filter(each -> each.getGuarantee().hasSameModel(result.campaign.getGuarantee()))
+            .filter(each -> each.getGuarantee().hasSameIsolation(result.campaign.getGuarantee()))
+            .filter(
+                each -> result.campaign.getCampaign().model().implies(each.getCampaign().model()))
             .toList();
   }
 

@@ -13,6 +13,7 @@ import isofarm.verdict.Gate;
 import isofarm.verdict.GateInput;
 import isofarm.verdict.Guarantee;
 import isofarm.verdict.MatchOutcome;
+import isofarm.verdict.NativeRuns;
 import isofarm.verdict.RaceMatches;
 import isofarm.verdict.Replay;
 import isofarm.verdict.ReplayOutcome;
@@ -199,6 +200,8 @@ final class GateInputs implements SearchComparison, RaceMatches {
         campaign.sightings.counts,
         campaign.sightings.runCounts,
         !campaign.isConverted && !campaign.sightings.hasPrunedRunCounts,
+        campaign.state.hasEnded() && !campaign.grouping.matchesRaces,
+        new NativeRuns(campaign.sightings.nativeSeedCount, campaign.sightings.nativeRunCounts),
         campaign.openRetestIds,
         campaign.counters.listUncomparedIds().stream()
             .map(series.evidence::getBuild)

@@ -136,9 +136,14 @@ record GroupMember(FindingRecord finding, boolean masked) {
         dependsOnTiming(),
         successorId,
         isDeleted,
-        raceKind.isPresent()
-            && Boolean.FALSE.equals(finding.upload.history().hasFaultOrSeed())
-            && Boolean.TRUE.equals(getSchedule().hasFaultOrSeed()));
+        isConverted());
+  }
+
+  /** See {@link FindingFacts#isConverted}. */
+  boolean isConverted() {
+    return Boolean.FALSE.equals(finding.upload.history().hasFaultOrSeed())
+        && Boolean.TRUE.equals(getSchedule().hasFaultOrSeed())
+        && findClassifiedCause().flatMap(Cause::findRaceKind).isPresent();
   }
 
   private Optional<Cause> findClassifiedCause() {

@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import isofarm.coordinator.command.Pruning;
 import isofarm.coordinator.command.WaiverRecord;
+import isofarm.history.finding.Cause;
 import isofarm.verdict.BuildId;
 import isofarm.verdict.FindingStatus;
 import isofarm.verdict.FindingVerdict;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -78,6 +80,7 @@ final class PruningPolicy {
         .flatMap(id -> Stream.ofNullable(state.findings.get(id)))
         .forEach(policy.keptFindings::add);
     series.listGroupIds().forEach(groupId -> policy.keepSample(latest, groupId));
+    series.listGroupIds().forEach(policy::keepConvertedFindings);
     series.listGroupIds().forEach(policy::keepRows);
     Map<String, Set<String>> rowKeys = new TreeMap<>();
     Map<String, Pruning.KeptFinding> findings = new TreeMap<>();
@@ -166,12 +169,35 @@ final class PruningPolicy {
     }
   }
 
+  /**
+   * A converted finding is evidence of a native failure even if it is a duplicate. For each cause,
+   * keeps the latest of each waived build, and the latest of all other builds.
+   */
+  private void keepConvertedFindings(String groupId) {
+    Set<BuildId> waivedBuilds = listWaivedBuilds();
+    Map<List<Object>, FindingRecord> latestFindings = new HashMap<>();
+    for (GroupMember member : series.listMembers(groupId)) {
+      if (member.isConverted()) {
+        BuildId build = series.getCampaign(member).getBuildId();
+        latestFindings.put(
+            List.of(
+                member.findCause().map(Cause::getPlainKey),
+                Optional.of(build).filter(waivedBuilds::contains)),
+            member.finding());
+      }
+    }
+    keptFindings.addAll(latestFindings.values());
+  }
+
+  private Set<BuildId> listWaivedBuilds() {
+    return waivers.stream()
+        .map(waiver -> series.evidence.getBuild(waiver.campaignId()))
+        .collect(Collectors.toSet());
+  }
+
   private void keepRows(String groupId) {
     List<GroupMember> members = series.listMembers(groupId);
-    Set<BuildId> waivedBuilds =
-        waivers.stream()
-            .map(waiver -> series.evidence.getBuild(waiver.campaignId()))
-            .collect(Collectors.toSet());
+    Set<BuildId> waivedBuilds = listWaivedBuilds();
     Set<BuildId> passingBuilds = new HashSet<>();
     for (GroupMember member : members) {
       if (keptFindings.contains(member.finding())) {

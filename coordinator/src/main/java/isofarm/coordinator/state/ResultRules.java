@@ -188,6 +188,11 @@ final class ResultRules {
                     !earlier.counters.build.isEmpty() && !earlier.counters.build.equals(reply));
   }
 
+  /** Seeds change rates and lapses, and so the gate's jobs. This holds for 16 in each doubling. */
+  private static boolean isGateRefreshDue(long seedCount) {
+    return seedCount % Math.max(1, Long.highestOneBit(seedCount) / 16) == 0;
+  }
+
   /** A seed can add a comparison to another campaign of its name, whose drain must wait for it. */
   private static boolean hasDrainingPeer(FarmState state, CampaignRecord campaign) {
     return state.listActiveCampaigns().stream()
@@ -228,7 +233,12 @@ final class ResultRules {
           .keySet()
           .forEach(key -> campaign.sightings.runCounts.merge(key, 1L, Long::sum));
     }
-    if (campaign.state != CampaignState.FUZZING || hasDrainingPeer(state, campaign)) {
+    if (!state.isEntryBeforeFormat6() && !outcome.sandbox().isSandboxed()) {
+      campaign.sightings.addNativeSeed(outcome.sightingCounts().keySet());
+    }
+    if (campaign.state != CampaignState.FUZZING
+        || isGateRefreshDue(campaign.counters.seedCount)
+        || hasDrainingPeer(state, campaign)) {
       state.invalidateGates(campaign);
     }
     campaign.sightings.replayedCount += outcome.replayedSightingCount();

@@ -27,6 +27,14 @@ final class SightingLedger {
   /** The recorded seeds with at least one sighting. Empty for a campaign before format 4. */
   final NavigableMap<String, Long> runCounts = new TreeMap<>();
 
+  /** Like {@link #runCounts}, for the seeds outside the sandbox. Empty before format 6. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  final NavigableMap<String, Long> nativeRunCounts = new TreeMap<>();
+
+  /** The seeds outside the sandbox. 0 before format 6, and after {@link #retainNativeRunCounts}. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  long nativeSeedCount;
+
   /** Whether {@link #retainRunCounts} has removed a key. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean hasPrunedRunCounts;
@@ -39,6 +47,11 @@ final class SightingLedger {
 
   void addSightings(String key, long count) {
     counts.merge(key, count, Long::sum);
+  }
+
+  void addNativeSeed(Set<String> sightedKeys) {
+    nativeSeedCount++;
+    sightedKeys.forEach(key -> nativeRunCounts.merge(key, 1L, Long::sum));
   }
 
   void addFinding(String key) {
@@ -63,7 +76,7 @@ final class SightingLedger {
         : 0;
   }
 
-  /** Forgets everything but {@link #runCounts} and the sightings of {@code keys}. */
+  /** Forgets everything but the counts of runs and the sightings of {@code keys}. */
   void retainCounts(Set<String> keys) {
     counts.keySet().retainAll(keys);
     storedCounts.keySet().retainAll(keys);
@@ -73,6 +86,11 @@ final class SightingLedger {
 
   void retainRunCounts(Set<String> keys) {
     hasPrunedRunCounts |= runCounts.keySet().retainAll(keys);
+  }
+
+  void retainNativeRunCounts(Set<String> keys) {
+    nativeRunCounts.keySet().retainAll(keys);
+    nativeSeedCount = 0;
   }
 
   long countAll() {

@@ -14,6 +14,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which findings of a running campaign a later one retests. */
 class OverlappingRetestTest {
@@ -52,8 +54,9 @@ class OverlappingRetestTest {
     assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
   }
 
-  @Test
-  void seedsOfAFuzzingCampaignAddAComparisonToADrainingOne() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void seedsOfAFuzzingCampaignAddAComparisonToAnother(boolean isDraining) {
     nights.startNight(farm.createHash());
     IntStream.range(0, 60).forEach(number -> nights.recordSeed(number, Map.of()));
     nights.startNight(farm.createHash());
@@ -63,7 +66,9 @@ class OverlappingRetestTest {
     nights.startCampaign(farm.createHash());
     nights.recordSeed(0, Map.of());
     nights.reportAllRetests(Verdict.REPRODUCED);
-    nights.startDrain();
+    if (isDraining) {
+      nights.startDrain();
+    }
     assertThat(nights.listComparisons()).isEmpty();
 
     // At the lower rate, the 60 seeds of c1 no longer show that its build lacks the bug.

@@ -8,6 +8,8 @@ import isofarm.api.work.BaselineResult;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
 import isofarm.api.work.Verdict;
+import isofarm.config.Campaign;
+import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
 import isofarm.coordinator.command.Command;
 import isofarm.history.finding.Cause;
@@ -15,6 +17,7 @@ import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
 import isofarm.verdict.FailOn;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -341,6 +344,22 @@ class WaiverEditTest {
     archiving.editGroup("g1", new GroupEdit.Mute(true));
 
     assertThat(archiving.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STRICT_SERIALIZABLE, 3", "READ_COMMITTED, 0"})
+  void lostSightingCountsUnderAStrongerModel(ConsistencyModel model, int expected) {
+    String hash = farm.createHash();
+    Campaign first = nights.campaign;
+    nights.startNight(hash);
+    nights.recordSeed(1, Map.of("lost", 1));
+    nights.campaign =
+        Campaign.forTarget(first.name(), first.target(), first.isolation(), model)
+            .withDuration(first.duration())
+            .withFloor(Duration.ZERO, null);
+    nights.startNight(hash);
+
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(expected);
   }
 
   @Test
