@@ -34,3 +34,21 @@ The same tester found that `{"dbPass":"VALUE"}` was stored, because the check fo
 `{"compaction_pass":"incremental"}` remains a credential, and `compactionPass` has become one, since nothing tells them from `db_pass`. That belongs to unknown-key-option-is-secret.
 
 The tests are `KeyModesTest`, `SecretsTest.valueIsEitherStoredOrMakesAFileSecret`, `passwordThatEveryCaseShowsMakesNoFileSecret` and `variableThatIsNamedLikeAKeyChangesNoNumberOfFormat5`.
+
+## Whether one rule can serve both sides
+
+`compaction_pass` and `compactionPass` are now names of the data, like `--shard-key`: after a listed word for a pass over the data, words and numbers are modes. Any other value there is still a credential.
+The test is `KeyModesTest.modeOfAPassOverTheDataIsStoredAndMakesNoFileSecret`. A rebuild with a muted bug and that word in its program now exits with 0. The cost is that a passphrase after such a name is stored, as after `--primary-key`.
+
+I looked for a rule without lists. Each fails on one of the tests' inputs:
+
+| Rule | Counterexample |
+| --- | --- |
+| `pass` is a password only after a listed word such as `db`. | It stores `"keeper_pass":"correct-horse-battery"`. A name that the list lacks is then a leak, and not exit code 3. |
+| Only the value decides: up to two words are a mode. | It stores `"bot_token":"correct-horse"`, and hides `--primary-key=customer_order_id`. |
+| A value that the program contains is a mode. | It stores a credential that a script or its configuration repeats. |
+| Every such value is a credential, and a waived build without its own gets today's. | An option that widens a muted bug passes. |
+
+No rule can be right for both. `run` has only `--out` to start a waived build from, so after a change of the option, the old value must follow from `--out` if it is a mode, and must not if it is a credential.
+`--primary-key=customer_order_id` and `--primary-key=correct_horse_battery` differ only in their meaning, as `"rebalance_pass":"incremental"` and `"db_pass":"swordfish"` do.
+So unknown-key-option-is-secret and data-key-passphrase-is-stored both stay, and only the user can decide, with `{secret:NAME}` or another name.

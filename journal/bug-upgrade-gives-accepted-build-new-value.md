@@ -9,6 +9,10 @@
 - **Result:** The changed option exits with 3 instead of 0. An unchanged option beside an accepted lost update still exits with 0. Both first nights ran on 4024f1f8.
 - **Regression:** The doubt first arose from any variable that the tested command lacks. A named baseline has its own variables, so a password beside `--sort-key=id` gave exit code 3 for each bug of the baseline. A model tester found that.
   Only the variable names and the option names of format 5 count now (`SecretsTest.onlyABuildOfFormat5MayInheritAMode`).
-- **Left:** A value of over eight letters looks like a credential, and leaves the build's id equal. Doubting it would give exit code 3 to upgraded campaigns with a real token, for each old bug that the newer search finds.
-- **Tests:** `CompareTaskTest.buildWithAnUnrecordedModeHasOnlyTheBugsThatItsCampaignFound`. `CredentialVariablesTest.buildOfThePreviousReleaseDoesNotGetAChangedValue` now has a long value, and is expected to fail.
-- **Cost:** The first `run` after an upgrade can exit with 3 if a short option has changed.
+- **Longer values:** `--fencing-token=best-effort` is kept out of `--out` like a credential, and so had the old variable and the old build id. A value of words or digits now gets the variable with the suffix `_OPTION`, which that release never wrote.
+  The builds then differ, and the same doubt applies. It now also covers a variable of `env`, such as `FENCING_TOKEN`, which has no number.
+  On the real programs, `strictest-mode` became `best-effort`, which added a write skew. With four seeds a night, the exit code went from 0 to 3, and stayed 0 for an unchanged value.
+- **Cost:** A campaign whose real token consists of words gets another build id after the upgrade, and exit code 3 for an old bug that the accepted campaign missed, until a newer build is accepted. The suffix shows that the token has that form.
+- **Left:** A mode that looks like a random token, such as `x86v2relaxed`. Doubting it would give that cost to every upgraded campaign with a real token.
+- **Tests:** `CompareTaskTest.buildWithAnUnrecordedModeHasOnlyTheBugsThatItsCampaignFound`, `SecretsTest.buildOfFormat5MayInheritAnyValueWithTheFormOfAMode`, and `buildOfFormat5MayInheritAModeWithTheFormOfAToken`, which is expected to fail.
+  They replace `CredentialVariablesTest.buildOfThePreviousReleaseDoesNotGetAChangedValue`, which demanded that the variable be withheld; the options above show why it cannot be.

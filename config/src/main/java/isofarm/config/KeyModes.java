@@ -19,11 +19,12 @@ final class KeyModes {
           "([A-Za-z][a-z_-]{0,7}|[A-Z_-]{1,8})\\d?|\\d{1,4}|[\\w./-]+\\.(der|jks|key|p12|pem)");
 
   /**
-   * The name of a key of the data, such as {@code --shard-key}, or of an amount per key or pass.
+   * The name of a key of the data, such as {@code --shard-key}, of a pass over the data, such as
+   * {@code compaction_pass}, or of an amount per key, pass or token.
    */
   private static final Pattern DATA_KEY_NAME =
       Pattern.compile(
-          "(?s).*((?<![A-Za-z])|(?<=[a-z])(?=[A-Z][a-z]))(?i:(cache|clustering|column|dedup|dist|distribution|end|first|foreign|idempotency|index|last|lookup|max|min|order|ordering|partition|partitioning|per|prefix|primary|range|record|routing|row|shard|sharding|sort|sorting|split|start|table|unique)[-_.]?key|per[-_.]?(pass|token))\\W*");
+          "(?s).*((?<![A-Za-z])|(?<=[a-z])(?=[A-Z][a-z]))(?i:(cache|clustering|column|dedup|dist|distribution|end|first|foreign|idempotency|index|last|lookup|max|min|order|ordering|partition|partitioning|per|prefix|primary|range|record|routing|row|shard|sharding|sort|sorting|split|start|table|unique)[-_.]?key|(checkpoint|cleanup|compact|compaction|eviction|flush|gc|merge|optimizer|per|scrub|sweep|vacuum)[-_.]?pass|per[-_.]?token)\\W*");
 
   /** A number or the names of columns. Some services call their credential the primary key. */
   private static final Pattern DATA_KEY_VALUE =
@@ -38,6 +39,11 @@ final class KeyModes {
 
   static boolean isAmbiguousName(String label) {
     return AMBIGUOUS_NAME.matcher(label).matches() || isDataKeyName(label);
+  }
+
+  /** Returns whether {@code value} has the form of a mode that is too long to be stored. */
+  static boolean mayBeMode(String label, String value) {
+    return isAmbiguousName(label) && DATA_KEY_VALUE.matcher(value).matches();
   }
 
   /** {@code label} is the key of {@code value}, or the text that precedes it. */

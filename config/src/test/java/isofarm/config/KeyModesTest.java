@@ -20,6 +20,8 @@ class KeyModesTest {
         "--super-pass=correct-horse-battery",
         "--config={\"keeper_pass\":\"correct-horse-battery\"}",
         "--config={\"dbPass\":\"correct-horse-battery\"}",
+        "--config={\"compaction_pass\":\"JBSWY3DPEHPK3PXP\"}",
+        "--config={\"logcPass\":\"correct-horse-battery\"}",
         "--rows-per-pass=JBSWY3DPEHPK3PXP",
         "--primary-key=JBSWY3DPEHPK3PXP",
         "--primary-key=JBSWYADPEHPKAPXP"
@@ -47,11 +49,23 @@ class KeyModesTest {
     assertThat(Secrets.moveCredentials(target, "", (name, value) -> name)).isEqualTo(target);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--compaction-pass=incremental",
+        "{\"compaction_pass\":\"incremental\"}",
+        "{\"compactionPass\":\"incremental\"}",
+        "{\"full_gc_pass\":\"mark-and-sweep\"}"
+      })
+  void modeOfAPassOverTheDataIsStoredAndMakesNoFileSecret(String option) {
+    amountPerPassIsStoredAndMakesNoFileSecret(option);
+  }
+
   /** It has the form of {@code "db_pass":"swordfish"}, which is a credential. */
   @Test
   @ExpectedToFail(value = "unknown-key-option-is-secret", withExceptions = AssertionError.class)
-  void modeAfterANameThatEndsInPassMakesNoFileSecret() {
-    TargetSpec target = TargetSpec.forCommand(List.of("{\"compaction_pass\":\"incremental\"}"));
+  void modeAfterAnUnknownNameThatEndsInPassMakesNoFileSecret() {
+    TargetSpec target = TargetSpec.forCommand(List.of("{\"rebalance_pass\":\"incremental\"}"));
 
     assertThat(Secrets.listSecretValues(target, Map.of())).isEmpty();
   }

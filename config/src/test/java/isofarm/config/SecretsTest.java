@@ -169,6 +169,49 @@ class SecretsTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "off, true",
+    "best-effort, true",
+    "unchecked, true",
+    "30000, true",
+    "KqZvXpL7Tw0r, false"
+  })
+  void buildOfFormat5MayInheritAnyValueWithTheFormOfAMode(String value, boolean expected) {
+    assertThat(List.of("--fencing-token=", "FENCING_TOKEN"))
+        .allSatisfy(name -> assertThat(mayInheritValue(name, value)).isEqualTo(expected));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "upgrade-gives-accepted-build-new-value",
+      withExceptions = AssertionError.class)
+  void buildOfFormat5MayInheritAModeWithTheFormOfAToken() {
+    assertThat(mayInheritValue("--fencing-token=", "x86v2relaxed")).isTrue();
+  }
+
+  /** {@code name} is an option, or else a variable of {@code env}. */
+  private static boolean mayInheritValue(String name, String value) {
+    TargetSpec target =
+        name.startsWith("--")
+            ? TargetSpec.forCommand(List.of(name + value))
+            : TargetSpec.forCommand(List.of("server")).withEnvironment(Map.of(name, value));
+    Map<String, String> environment = new HashMap<>();
+    TargetSpec tested =
+        Secrets.moveCredentials(
+            target,
+            "",
+            (variable, text) -> {
+              environment.put(variable, text);
+              return variable;
+            });
+    TargetSpec format5 = Secrets.moveCredentials(target, "", new HashMap<>());
+    assertThat(Secrets.resolveReferences(format5, environment)).isEqualTo(target);
+    assertThat(Secrets.resolveReferences(tested, environment)).isEqualTo(target);
+    assertThat(Secrets.mayInheritMode(tested, tested)).isFalse();
+    return Secrets.mayInheritMode(format5, tested);
+  }
+
   @Test
   void modeThatIsNamedLikeAKeyGarblesNoLogAndMayHaveAlternatives() {
     TargetSpec target = TargetSpec.forCommand(List.of("--foreign-key=on", "--bypass=cache"));

@@ -16,7 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CredentialVariablesTest {
   @TempDir Path directory;
@@ -63,17 +62,6 @@ class CredentialVariablesTest {
     startRun("--fencing-token=strict");
 
     assertThat(environment).containsEntry("ISOFARM_CREDENTIAL_1", "strict");
-  }
-
-  /** That build ran with another value, but its state has no trace of it, and its id is equal. */
-  @Test
-  @ExpectedToFail(
-      value = "upgrade-gives-accepted-build-new-value",
-      withExceptions = AssertionError.class)
-  void buildOfThePreviousReleaseDoesNotGetAChangedValue() throws IOException {
-    startRun("--fencing-token=best-effort");
-
-    assertThat(environment).doesNotContainEntry("ISOFARM_CREDENTIAL_1", "best-effort");
   }
 
   private TargetSpec startRun(String... command) throws IOException {
