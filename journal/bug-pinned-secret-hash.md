@@ -11,5 +11,8 @@
 - **Why it stays:** Without a secret input, any check that tells the recorded content from all others also tells a right guess from a wrong one. The checksum of 16 bits of
   [secrets-in-build-ids.md](secrets-in-build-ids.md) gives up exactness: one changed configuration file in 65,536 would keep its build's id, and 15 of a million guesses would still remain.
   A file's time or inode instead of its content differs on every worker. So the choice is a key that outlives `--out`, a false pass, or this leak.
+- **Why it cannot be closed:** A worker decides from the stored build and its local file alone whether that file is the recorded one. Whoever holds the stored build can run the same decision on a guessed file.
+  So the decision either confirms the right guess, or also accepts changed files, or needs an input that the holder lacks. With `run`, a CI job that keeps only `--out` has no such input but the secret file itself.
+  Moving the hash from the bundle into the submission, as with [the digests of data files](bug-renamed-working-directory.md), changes nothing, since both lie under `--out`. The id of this open limit is pinned-secret-hash.
 - **Test:** `ImplicitBundleTest.manifestLacksThePlainHashOfASecretFile`, and `storedBuildDoesNotConfirmAGuessOfASecretFile`, which is expected to fail.
 - **Cost:** About 0.1 s for each such file, at the recording and when a worker opens the build.

@@ -44,3 +44,18 @@ costs 5 s. An unopened data file counts with its hash if its name occurs in the 
 What remains is a bug of an unrecorded input that fewer runs show. No evidence distinguishes it from an old bug that the accepted campaign missed.
 
 Later, a stored build [got the data files that predate its submission](bug-stored-build-lacks-late-file.md). Inherited variables and absolute paths remain as they were: their old values are stored nowhere.
+
+## What stays, and why
+
+A tested bundle that reads its own originals [is now noticed](bug-bundle-reads-its-originals.md). Each other row has a test that is expected to fail.
+
+**Inherited variables.** The digests of late data files suggested the same for the variables whose names occur in a build. I measured the names, and did not build it.
+Of 26 names that a shell or a CI system sets, `mysqld` contains 9, the two `postgres` programs 5 and 7, and etcd and the yardstick's C++ engine 1 each. They include `HOSTNAME`, `PWD` and `TMPDIR`, so a list of exceptions would be needed.
+Three problems would remain. In a cluster the variables are each worker's, and the submitter cannot record them. A checksum gives a stored build no old value, so the best result is exit code 3. And the values themselves may be secrets.
+Inheriting nothing is exact, but [gave wrong answers](sandbox-adapter.md#the-environment) for targets that rely on a variable. The test is `InheritedVariableIT.storedBuildKeepsTheValueOfItsInheritedVariable`.
+
+**`trace_hash`.** The environment lies on the first stack, so even an unused variable moves the addresses that the hash covers. A target can branch on an address, so leaving them out of the hash would hide a real difference.
+The test is `InheritedVariableIT.unusedInheritedVariableKeepsTheTrace`.
+
+**A late data file on another worker.** The digests show that a file differs from the submitter's, but not whether the target reads it. Refusing each such worker would stop a campaign for any log file.
+The test is `ImplicitBundleTest.copyOfTheTestedBuildGetsNoOtherVersionOfUnrecordedData`.

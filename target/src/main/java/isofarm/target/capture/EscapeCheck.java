@@ -7,6 +7,8 @@ import isofarm.target.InstanceLimit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -18,20 +20,22 @@ public final class EscapeCheck {
    * Starts the target {@code unpacked}, if the directory {@code bundle} that it was packed from
    * exists on this machine.
    *
+   * @return the relative paths of the files that it reads from {@code bundle} instead of the copy
    * @throws InconclusiveException if it runs code from {@code bundle} that has changed since
    */
-  public static void checkBundle(TargetSpec unpacked, Path bundle, InstanceLimit limit)
+  public static List<Path> checkBundle(TargetSpec unpacked, Path bundle, InstanceLimit limit)
       throws IOException, InterruptedException {
     if (!Files.isDirectory(bundle)) {
-      return;
+      return List.of();
     }
     Path root = Path.of(unpacked.directory());
     RecordedStart start;
     try {
       start = RecordedStart.recordStart(unpacked, limit);
     } catch (InconclusiveException | InvalidInputException e) {
-      return; // Its replays report a failed start, and need no recording.
+      return List.of(); // Its replays report a failed start, and need no recording.
     }
+    List<Path> escapedPaths = new ArrayList<>();
     Path original = bundle.toRealPath();
     for (Path file : listOriginals(unpacked, start, root, path -> false)) {
       if (file.startsWith(original)) {
@@ -40,9 +44,12 @@ public final class EscapeCheck {
           throw new InconclusiveException(
               "the stored build reads %s instead of its own copy; use a path relative to the bundle"
                   .formatted(file));
+        } else if (Files.exists(copy)) {
+          escapedPaths.add(original.relativize(file));
         }
       }
     }
+    return escapedPaths;
   }
 
   /**

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -386,6 +387,93 @@ class ImplicitBundleTest {
 
     assertThatThrownBy(() -> EscapeCheck.checkBundle(unpacked, project, limit))
         .hasMessageContaining("lib/engine.py");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void testedBundleIsRefusedOnlyIfItReadsAChangedOriginal(boolean isPathAbsolute) throws Exception {
+    writeFile(
+        "start.sh", "exec python3 " + (isPathAbsolute ? project : ".") + "/lib/server.py $1\n");
+    TargetSpec unpacked = unpackProject();
+    BundleWatcher first = watchProject(unpacked);
+    assertThat(first.hasChangedFiles()).isFalse();
+
+    writeFile("lib/engine.py", "VERSION = 'version 2'\n");
+
+    awaitChange(first);
+    if (isPathAbsolute) {
+      assertThatThrownBy(() -> watchProject(unpacked)).hasMessageContaining("lib/engine.py");
+    } else {
+      assertThat(watchProject(unpacked).hasChangedFiles()).isFalse();
+    }
+  }
+
+  @Test
+  void originalThatATestedBundleReadsStaysWatchedAfterAnotherFileHasChanged() throws Exception {
+    writeFile("start.sh", "exec python3 " + project + "/lib/server.py $1\n");
+    writeFile("notes.txt", "old");
+    TargetSpec unpacked = unpackProject();
+    writeFile("notes.txt", "new");
+    BundleWatcher watcher = watchProject(unpacked);
+    assertThat(watcher.hasChangedFiles()).isFalse();
+
+    writeFile("lib/engine.py", "VERSION = 'version 2'\n");
+
+    awaitChange(watcher);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unrecorded-input", withExceptions = AssertionError.class)
+  void bundleThatRunsAChangedProgramOutsideItIsRefused() throws Exception {
+    Path outside = Files.move(project.resolve("lib"), root.resolve("outside"));
+    writeFile("start.sh", "exec python3 " + outside + "/server.py $1\n");
+    TargetSpec unpacked = unpackProject();
+
+    Files.writeString(outside.resolve("engine.py"), "VERSION = 'version 2'\n");
+
+    assertThatThrownBy(() -> watchProject(unpacked)).isInstanceOf(InconclusiveException.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unrecorded-input", withExceptions = InconclusiveException.class)
+  void storedBuildRunsAlthoughItsAbsolutePathWasOverwritten() throws Exception {
+    writeFile("start.sh", "exec python3 " + project + "/lib/server.py $1\n");
+    Path content = storeBuild("sh", "start.sh");
+
+    writeFile("lib/engine.py", "VERSION = 'version 2'\n");
+
+    assertThat(queryBuild(restoreBuild(content, "sh", "start.sh"))).isEqualTo("v1");
+  }
+
+  @Test
+  @ExpectedToFail(value = "unrecorded-input", withExceptions = AssertionError.class)
+  void copyOfTheTestedBuildGetsNoOtherVersionOfUnrecordedData() throws Exception {
+    writeFile("a.tbl", "old");
+    Path content = storeBuild("sh", "start.sh");
+    writeFile("a.tbl", "new");
+    TargetSpec copy = restoreBuild(content, "sh", "start.sh");
+
+    TestedBuild.linkUnrecordedData(createSpec("sh", "start.sh"), copy, content);
+
+    assertThat(Path.of(copy.directory(), "a.tbl")).hasContent("old");
+  }
+
+  private TargetSpec unpackProject() throws IOException {
+    Path copy = root.resolve("copy");
+    FileUtils.copyDirectory(project.toFile(), copy.toFile());
+    return createSpec("sh", "start.sh").withUnpackedBundle(copy);
+  }
+
+  private BundleWatcher watchProject(TargetSpec unpacked) throws Exception {
+    return BundleWatcher.watchBundle(unpacked, project, new InstanceLimit(1));
+  }
+
+  private static void awaitChange(BundleWatcher watcher) throws InterruptedException {
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (!watcher.hasChangedFiles()) {
+      assertThat(Instant.now()).isBefore(deadline);
+      Thread.sleep(10);
+    }
   }
 
   @Test

@@ -176,7 +176,7 @@ public final class Build {
     return target.withSettingsOf(recorded.restrictSettingsTo(target.getSpec()));
   }
 
-  /** Returns whether the target reads a file in place that differs from its implicit bundle. */
+  /** Returns whether the target reads a file in place that differs from its bundle. */
   boolean hasChangedFiles() {
     return changeDetector.getAsBoolean();
   }

@@ -10,6 +10,7 @@ import isofarm.history.proof.Failure;
 import isofarm.history.proof.TargetFailure;
 import isofarm.target.InstanceLimit;
 import isofarm.target.Target;
+import isofarm.target.capture.BundleWatcher;
 import isofarm.target.capture.ChangeDetector;
 import isofarm.target.capture.EscapeCheck;
 import isofarm.target.capture.ImplicitBundle;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -203,10 +205,19 @@ public final class Builds implements AutoCloseable {
     try {
       if (!ImplicitBundle.isImplicit(spec, content)) {
         TargetSpec unpacked = spec.withUnpackedBundle(content);
-        if (isStored && spec.bundle() != null) {
-          EscapeCheck.checkBundle(unpacked, Path.of(spec.bundle()), chooseInstanceLimit(spec));
+        BooleanSupplier changeDetector = () -> false;
+        if (spec.bundle() != null) {
+          Path bundle = Path.of(spec.bundle());
+          if (isStored) {
+            EscapeCheck.checkBundle(unpacked, bundle, chooseInstanceLimit(spec));
+          } else {
+            changeDetector =
+                BundleWatcher.watchBundle(unpacked, bundle, chooseInstanceLimit(spec))
+                    ::hasChangedFiles;
+          }
         }
-        return new Build(definition, openTarget(unpacked, definition), isStored, () -> false);
+        return new Build(
+            definition, openTarget(unpacked, definition), isStored, changeDetector, replaced);
       }
       // The copy lacks the files that the recorded start has not shown, so it is the second choice.
       ChangeDetector inPlace = ChangeDetector.forOriginal(spec, content);
