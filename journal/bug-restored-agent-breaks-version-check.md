@@ -6,5 +6,4 @@
 - **Fix:** The agent's option becomes the first argument instead, which prints nothing. The environment stays as the script left it.
 - **Rejected:** Skipping `-version`. A script can parse the output of any JVM, such as a helper that computes its options.
 - **Test:** `LanguagePreemptionTest.restoredOptionAddsNothingToTheOutputOfAJvm`, `securedJvmWhoseStartScriptRemovesItsOptionsHasSites`
-- **Open** (`version-check-never-starts`): a script that keeps the variable still gets the notice, as in the last release. Native runs need the variable for the temporary directory, and stored sandboxed cases would execute differently without it.
-- **Cost:** A sandboxed JVM whose script replaces the variable sees one more argument.
+- **Also:** a script that keeps the variable got the notice too, which is [another bug](bug-version-check-never-starts.md).

@@ -5,4 +5,4 @@
 - **Cause.** Not proved. All three were native runs of the second engine without races or faults, and the delays fit its `statement_timeout` of 10 s. A run waits that long for a blocked statement, and in
   the audit of a missing write. 43 native runs of 15,000 operations on that engine, three of them with those seeds but other parameters, did not show it.
 - **Why it stays.** Both waits decide whether the target has failed, as do the controls of a crash. Ending them at the limit would drop that failure.
-- **Test.** None, since the delay has not been reproduced.
+- **Test.** None. The delay has not been reproduced, and a wait that decides a failure is intended.

@@ -7,7 +7,7 @@
 - **Rejected:** a reboot that takes virtual time would shift every later step of stored cases, and the other nodes' timers.
 - **Undone:** restarting the monotonic clocks of a cluster. One seed of etcd then elected another leader after its first power loss than under 4024f1f8, so stored cases would have stopped reproducing.
 - **Cost:** a single node that seeds its choices from a clock executes differently after a power loss than under 4024f1f8. The histories of PostgreSQL and LMDB were equal, and 11 of 11 stored findings of four other targets reproduced with every reply as recorded.
-- **Open:** among several nodes the wall clock does not advance, since that would be a skew which the campaign has not listed. Each reboot has another `btime`, but a file of the last 30 s is not older than it, and `CLOCK_BOOTTIME` goes on (`sandbox-cluster-boot-time`).
+- **Open:** among several nodes the wall clock does not advance, since that would be a skew which the campaign has not listed. Each reboot has another `btime`, but a file of the last 30 s is not older than it (`sandbox-cluster-boot-time`).
 - **Test:** `PowerLossTest.onlyAPowerLossChangesTheBootId`, `powerLossRestartsTheUptime` and `powerLossRemovesTheSharedMemoryOfItsNode`.
 
 ## A second look at clusters
@@ -18,4 +18,6 @@
 | Advance the node's wall clock | A skew that the campaign has not listed. |
 | Keep the node down for a virtual minute | Sound, but no peer would still be in the election or the commit that the node has forgotten. A vote that is not synced shows only then, so this trades the false alarm for false passes. |
 
-Any inference from clocks needs time to pass, so the bug stays open. None of the three was built.
+The first was built once new seeds had a flag, their sign. A node of a cluster now restarts its monotonic clock, so it notices a power loss if that clock has gone back or if its boot time has changed at all.
+Older seeds execute as before (`PowerLossTest.powerLossRestartsTheMonotonicClockOfAClusterNode`, `olderClocksOfAClusterNodeGoOnAfterAPowerLoss`). It costs no time, but nodes that compare each other's monotonic clocks now disagree, as on separate machines.
+An inference from the age of a file needs time to pass, so that part stays open (`clusterNodeBootsAfterItsLastWrite`).

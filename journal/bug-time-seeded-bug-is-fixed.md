@@ -7,7 +7,6 @@
 - **Stored cases** must keep their clock, and all 31 bits of a seed were in use. A flag in the step `seed` would have had to reach every start and every snapshot's key, and would have changed the step's text, which keys the sandbox's choices.
   New seeds are therefore negative, and state format 6. The sign changes nothing but the clock.
 - **Test:** `StartCrashTest.sandboxedStartsHaveDifferentWallClocks`, `SandboxStepsTest.onlyTheStartsOfNewSeedsHaveTheirOwnWallClocks`, `ActionFormatTest.seedWithItsOwnWallClockStatesFormat6`.
-- **Open:** Process ids are still the same in each start. Setting them needs `ns_last_pid`, which not every machine allows, so one seed would give two executions. The other seeds of an older case keep its clock.
-- **Also open** (`eight-starts`): fuzzing draws eight starts for each 512 seeds, so that runs share snapshots. A short campaign misses a bug that one start in ten has with a probability of 43%.
-  Two options were computed, and not built. Drawing one start in eight from all 64 would give 100 runs about 18 starts and a probability of 15%, but a tenth of all runs of a long night would pay a real start, which takes 4 to 94 restores.
-  Letting a worker try each start once would bound that cost, but a seed would no longer fix its run. That needs the start in the run's stored parameters.
+- **Process ids** stayed equal at first, because `ns_last_pid` is not writable on every machine. Init now forks and kills one child for each id to skip, 0 to 63 by the start seed, which works everywhere.
+  Older seeds skip none. The tests are `StartCrashTest.sandboxedStartsHaveDifferentProcessIds` and `startsOfOlderFormatsKeepTheirProcessIdsAndAccessTimes`. The cost is up to 63 forks for each real start, and none for a restore.
+- **Open:** The other seeds of an older case keep its clock and its process ids. The number of starts is [another bug](bug-eight-starts.md).

@@ -222,7 +222,8 @@ class ClientHandler(socketserver.StreamRequestHandler):
             return replicate_writes({} if "drop-first-commit" in options else {"doctor0:k": "garbage"})
         elif verb == "COMMIT":
             start_time = time.monotonic()
-            reply = replicate_writes(self.writes)
+            is_dropped = "drop-writes" in options and not any("~probe:" in key for key in self.writes)
+            reply = replicate_writes({"dropped": "1"} if is_dropped and self.writes else self.writes)
             if "leave-after-stall" in options and time.monotonic() - start_time > 0.05:
                 replicate_writes({"leave": "1"})
             return reply

@@ -446,6 +446,11 @@ public final class Executor {
     return hasExceededTolerance || terminalFailure != null || delayedCrash != null;
   }
 
+  /** Returns whether {@link #endBeyondTolerance} has ended the run. */
+  public boolean hasExceededTolerance() {
+    return hasExceededTolerance;
+  }
+
   /** Returns whether the run ended with an exit that no control has confirmed as a failure. */
   public boolean hasExcusedExit() {
     return delayedCrash != null && terminalFailure == null;

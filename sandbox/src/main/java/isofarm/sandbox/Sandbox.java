@@ -156,6 +156,19 @@ public final class Sandbox implements AutoCloseable {
     machine.wallClockOffset = nanos;
   }
 
+  /** Makes the ids of all later processes and threads {@code count} higher. */
+  public void skipProcessIds(int count) {
+    tracerThread.runUnchecked(() -> machine.init.skipProcessIds(count));
+  }
+
+  /**
+   * Keeps the executions of cases of formats 4 and 5: access times are constant, a power loss among
+   * several nodes restarts no monotonic clock, and only a program named java is a Java launcher.
+   */
+  public void useOlderBehavior() {
+    machine.usesOlderBehavior = true;
+  }
+
   /** Adds a node without starting it. Nodes are numbered from 1. */
   public Node addNode(NodeOptions options) {
     return new Node(

@@ -348,7 +348,7 @@ final class Supervisor implements AutoCloseable {
     thread.process.resetForExec();
     machine.processes.lockWaiters.wakeTasks();
     SharedPage.prepareProgram(thread);
-    AgentHost.prepareProgram(thread);
+    AgentHost.prepareProgram(thread, !machine.usesOlderBehavior);
     instructionTraps.prepareProgram(thread);
     thread.disablePrivateFutexHash();
     thread.tracee.storeRegisters();

@@ -317,12 +317,84 @@ class LanguagePreemptionTest {
   }
 
   @Test
+  void renamedLauncherWhoseStartScriptRemovesItsOptionsHasSites() throws Exception {
+    Path image = directory.resolve("renamed");
+    runShell(JAVA.resolveSibling("jlink") + " --add-modules java.base --output " + image);
+    Path launcher = Files.move(image.resolve("bin/java"), image.resolve("bin/server"));
+    List<String> command =
+        List.of(
+            "/usr/bin/env",
+            "-i",
+            launcher.toString(),
+            "-cp",
+            directory.toString(),
+            "Races",
+            "lock");
+
+    assertThat(findRaces(new RaceProgram(options, command), SiteKind.ATOMIC)).isNotEmpty();
+  }
+
+  @Test
+  void toolOfAJdkGetsNoArgumentOfTheLauncher() throws Exception {
+    String tool = JAVA.resolveSibling("jlink").toString();
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      assertThat(Programs.runCommand(sandbox, "/usr/bin/env", "-i", tool, "--version").exitCode())
+          .isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "embedded-jvm-hides-races", withExceptions = AssertionError.class)
+  void embeddedJvmWhoseStartScriptRemovesItsOptionsHasSites() throws Exception {
+    Files.writeString(
+        directory.resolve("embedded.c"),
+        """
+        #include <jni.h>
+        int main(void) {
+          JavaVM *vm;
+          JNIEnv *env;
+          JavaVMOption option = {"-Djava.class.path=%s"};
+          JNI_CreateJavaVM(&vm, (void **)&env, &(JavaVMInitArgs){JNI_VERSION_1_8, 1, &option});
+          jclass type = (*env)->FindClass(env, "Races");
+          jobject arguments = (*env)->NewObjectArray(
+              env, 1, (*env)->FindClass(env, "java/lang/String"), (*env)->NewStringUTF(env, "lock"));
+          (*env)->CallStaticVoidMethod(
+              env, type, (*env)->GetStaticMethodID(env, type, "main", "([Ljava/lang/String;)V"), arguments);
+          return (*vm)->DestroyJavaVM(vm);
+        }
+        """
+            .formatted(directory));
+    runShell(
+        "gcc -o embedded embedded.c -I%1$s/include -I%1$s/include/linux -L%1$s/lib/server -Wl,-rpath,%1$s/lib/server -ljvm"
+            .formatted(System.getProperty("java.home")));
+    String program = directory + "/embedded";
+    assumeThat(findRaces(new RaceProgram(options, List.of(program)), SiteKind.ATOMIC)).isNotEmpty();
+
+    assertThat(
+            findRaces(
+                new RaceProgram(options, List.of("/usr/bin/env", "-i", program)), SiteKind.ATOMIC))
+        .isNotEmpty();
+  }
+
+  @Test
   void restoredOptionAddsNothingToTheOutputOfAJvm() throws Exception {
     String java = createJavaProgram("lock").command().get(0);
     try (Sandbox sandbox = Sandbox.create(options)) {
       String output = Programs.runCommand(sandbox, "/usr/bin/env", "-i", java, "-version").output();
 
       assertThat(output.lines().findFirst().orElseThrow()).contains(" version \"");
+    }
+  }
+
+  @Test
+  void jvmThatOnlyPrintsItsVersionGetsNoRestoredAgent() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      assertThat(
+              Programs.runCommand(
+                      sandbox, "/usr/bin/env", "-i", JAVA.toString(), "-verbose:class", "-version")
+                  .output())
+          .contains("java.lang.Object")
+          .doesNotContain("isofarm.agent");
     }
   }
 

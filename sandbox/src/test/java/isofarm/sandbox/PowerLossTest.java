@@ -254,7 +254,6 @@ class PowerLossTest {
   }
 
   @Test
-  @ExpectedToFail(value = "sandbox-cluster-boot-time", withExceptions = AssertionError.class)
   void powerLossRestartsTheMonotonicClockOfAClusterNode() throws Exception {
     DiskScript script = new DiskScript(sandbox, program, "sleep 5; print-clocks");
     runScript("create peer");
@@ -263,6 +262,31 @@ class PowerLossTest {
     script.losePower(LossPattern.ALL);
 
     assertThat(Long.parseLong(script.runScript().split(" ", -1)[0])).isLessThan(initialSeconds);
+  }
+
+  @Test
+  void olderClocksOfAClusterNodeGoOnAfterAPowerLoss() throws Exception {
+    sandbox.useOlderBehavior();
+    DiskScript script = new DiskScript(sandbox, program, "sleep 5; print-clocks");
+    runScript("create peer");
+    String clocks = script.runScript();
+
+    script.losePower(LossPattern.ALL);
+
+    assertThat(script.runScript()).isEqualTo(clocks);
+  }
+
+  @Test
+  @ExpectedToFail(value = "sandbox-cluster-boot-time", withExceptions = AssertionError.class)
+  void clusterNodeBootsAfterItsLastWrite() throws Exception {
+    DiskScript script = new DiskScript(sandbox, program, "sleep 5; print-clocks");
+    runScript("create peer");
+    long writeSeconds = Long.parseLong(script.runScript().split(" ", -1)[1]);
+
+    script.losePower(LossPattern.ALL);
+
+    String[] clocks = script.runScript().split(" ", -1);
+    assertThat(Long.parseLong(clocks[1]) - Long.parseLong(clocks[0])).isGreaterThan(writeSeconds);
   }
 
   @Test

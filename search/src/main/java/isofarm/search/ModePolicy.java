@@ -4,6 +4,8 @@ import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.RunMode;
+import isofarm.history.run.RunParameters;
+import isofarm.history.step.SandboxSteps;
 
 /** Chooses which runs of a campaign are sandboxed (journal/sandbox-auto.md). */
 final class ModePolicy {
@@ -19,9 +21,13 @@ final class ModePolicy {
   /** Without faults, one run in this many is sandboxed, to reach long timers. */
   private static final int TIMER_PERIOD = 16;
 
+  /** One sandboxed run in this many has a further start, until the campaign has tried each. */
+  private static final int FURTHER_START_PERIOD = 4;
+
   private final TargetSpec target;
   private final boolean isFarm;
   private long runCount;
+  private long sandboxedRunCount;
 
   ModePolicy(Campaign campaign, boolean isFarm) {
     target = campaign.target();
@@ -44,6 +50,20 @@ final class ModePolicy {
     return races != RaceMode.NONE || (isFarm && isPlainRun(runCount++))
         ? RunMode.PLAIN
         : RunMode.SANDBOX;
+  }
+
+  /**
+   * Returns the {@link RunParameters#startOffset} of the next sandboxed run. A bug can need one
+   * kind of start, and the shared ones change too slowly for a short campaign
+   * (journal/bug-eight-starts.md).
+   */
+  int chooseStartOffset() {
+    long index = sandboxedRunCount++;
+    long offset = SandboxSteps.START_COUNT - 1 - index / FURTHER_START_PERIOD;
+    return index % FURTHER_START_PERIOD == FURTHER_START_PERIOD - 1
+            && offset >= SandboxSteps.VARIED_START_COUNT
+        ? (int) offset
+        : 0;
   }
 
   /** On one node, the second of two slots starts a plain run. */

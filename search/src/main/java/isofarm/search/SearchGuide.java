@@ -150,7 +150,8 @@ public final class SearchGuide {
                 seed),
             sleepMillis,
             measuredTimeouts.isEmpty() ? null : measuredTimeouts.get(measuredTimeouts.size() / 2),
-            mode);
+            mode,
+            mode == RunMode.SANDBOX ? modePolicy.chooseStartOffset() : 0);
     if (hasSandbox || mode == RunMode.SANDBOX) {
       racePolicy.timeShare.startRun(parameters);
     }

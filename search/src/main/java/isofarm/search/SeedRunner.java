@@ -312,19 +312,24 @@ public final class SeedRunner {
 
   /** To stop at the end of the campaign could turn a lost write into exit code 0. */
   private void executeProof() throws InterruptedException {
-    while (executor.executeSteps(Integer.MAX_VALUE, PROGRESS_INTERVAL)) {
-      reportProgress();
+    try {
+      while (executor.executeSteps(Integer.MAX_VALUE, PROGRESS_INTERVAL)) {
+        reportProgress();
+      }
+    } catch (ExceededToleranceException e) {
+      executor.endBeyondTolerance();
     }
   }
 
   /**
-   * A watchdog's exit, which is excused or muted, can end every run of a build. The writes that it
-   * leaves in doubt are therefore audited on another instance, which repeats the steps before it.
+   * A watchdog's exit, which is excused or muted, can end every run of a build. So can a recovery
+   * beyond {@code max_faulty_nodes}. The writes that either leaves in doubt are therefore audited
+   * on another instance, which repeats the steps before it.
    */
   private void auditBeforeExit(CheckedPrefix run) throws InterruptedException {
     boolean isAfterPause =
         executor.getFailure() instanceof TargetFailure.Crash crash && crash.isAfterPause();
-    if (!(isAfterPause || executor.hasExcusedExit())
+    if (!(isAfterPause || executor.hasExcusedExit() || executor.hasExceededTolerance())
         || !run.anomalies().isEmpty()
         || (listMissingWrites(run).isEmpty()
             && listSuspectedWrites(run).isEmpty()
@@ -334,7 +339,9 @@ public final class SeedRunner {
     try (Instance repeated = instance.startEqualInstance()) {
       RunGenerator prefix =
           new RunGenerator(
-              ScheduleReplay.createSourceBeforeDelay(executor.getSteps(), isAfterPause));
+              executor.hasExceededTolerance()
+                  ? ScheduleReplay.createSourceBeforeOutage(executor.getSteps())
+                  : ScheduleReplay.createSourceBeforeDelay(executor.getSteps(), isAfterPause));
       SeedRunner runner = new SeedRunner(model, prefix, repeated, listener);
       runner.executeProof();
       runner.auditWrites(runner.checkPrefix(runner.executor.getSteps()));

@@ -8,19 +8,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import isofarm.base.InvalidInputException;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
+import isofarm.config.ExecutionMode;
 import isofarm.config.FaultType;
 import isofarm.history.run.KnownGroup;
 import isofarm.history.run.RunFeedback;
 import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
+import isofarm.history.step.SandboxSteps;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SearchGuideTest {
   private static final Campaign CAMPAIGN =
@@ -73,6 +78,25 @@ class SearchGuideTest {
     assertThat(runs.stream().filter(run -> run.operationCount() == 500_000)).hasSizeBetween(5, 50);
     assertThat(runs.stream().filter(run -> run.operationCount() < 500_000))
         .allSatisfy(run -> assertThat(run.operationCount()).isBetween(99_000, 301_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 33, 25", "224, 64, 56", "500, 64, 56"})
+  void sandboxedRunsTryEachStartOnce(int runCount, int startCount, int unsharedCount) {
+    SearchGuide guide =
+        new SearchGuide(
+            CAMPAIGN.withTarget(CAMPAIGN.target().withExecution(ExecutionMode.SANDBOX)));
+    List<RunParameters> runs =
+        LongStream.range(0, runCount).mapToObj(guide::chooseParameters).toList();
+
+    assertThat(
+            IntStream.range(0, runCount)
+                .map(
+                    seed ->
+                        SandboxSteps.getStartSeed(runs.get(seed).deriveSandboxSeed(seed, false)))
+                .distinct())
+        .hasSize(startCount);
+    assertThat(runs).filteredOn(run -> run.startOffset() != 0).hasSize(unsharedCount);
   }
 
   @Test

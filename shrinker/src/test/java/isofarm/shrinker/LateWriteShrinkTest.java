@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Shrinks a lost commit of a store that drops the appends of a transaction with a scan, and shows
@@ -67,6 +68,14 @@ class LateWriteShrinkTest {
     assertThat(steps).anyMatch(step -> step.hasVerb(Verb.SCAN));
     assertThat(steps).extracting(Step::action).contains(new Action.Quiesce(2_000));
     assertThat(fullWaitCount).isBetween(1, 2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "proofs-1", withExceptions = AssertionError.class)
+  void lossWithLagWaitsForTheTimeoutAtMostTenTimes() throws Exception {
+    var unused = shrinkLoss(4_000);
+
+    assertThat(fullWaitCount).isLessThanOrEqualTo(10);
   }
 
   @Test

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters in which only the primary writes. {@code primary_server.py} explains the modes. */
 class PrimaryOnlyIT {
@@ -49,6 +50,17 @@ class PrimaryOnlyIT {
   @Test
   void replicaThatLacksTheWritesGivesAStaleRead() throws Exception {
     IsofarmProcess.Result run = runSeed(writeCampaign("2", "write", false, "[]", "60s"));
+
+    assertThat(run.exitCode()).as(run.toString()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "replica-audit", withExceptions = AssertionError.class)
+  void replicaThatLacksTheWritesFailsWithoutRealTimeOrder() throws Exception {
+    Path campaign = writeCampaign("2", "write", false, "[]", "60s");
+    Files.writeString(campaign, Files.readString(campaign).replace("strict-", ""));
+
+    IsofarmProcess.Result run = runSeed(campaign);
 
     assertThat(run.exitCode()).as(run.toString()).isEqualTo(1);
   }

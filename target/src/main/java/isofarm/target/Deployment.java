@@ -186,6 +186,14 @@ public interface Deployment extends FaultController, AutoCloseable {
     return false;
   }
 
+  /**
+   * Lets time pass, and returns whether a node's command outlives the memory fault of one of its
+   * processes. A native run does not notice such a fault.
+   */
+  default boolean survivesMemoryFault() throws InterruptedException {
+    return false;
+  }
+
   /** Returns the host's path of {@code {data_dir}}. */
   Path getDataDirectory(int node);
 

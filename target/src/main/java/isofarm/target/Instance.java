@@ -278,6 +278,11 @@ public final class Instance implements AutoCloseable {
     return deployment != null && deployment.hasMemoryFault();
   }
 
+  /** See {@link Deployment#survivesMemoryFault}. */
+  public boolean survivesMemoryFault() throws InterruptedException {
+    return deployment != null && deployment.survivesMemoryFault();
+  }
+
   /** Returns the directory with the files of node 1, or null for an attached server. */
   public @Nullable Path getDataDirectory() {
     return deployment == null ? null : deployment.getDataDirectory(1);

@@ -75,6 +75,11 @@ public final class StartCrashException extends InconclusiveException {
         || (needsControl() && hasShortageMessage && !SHORTAGE_MESSAGE.matcher(readyLog).find());
   }
 
+  /** Returns whether a native node has exited without a signal or a crash report. */
+  boolean isPlainExit() {
+    return needsControl && !crash.equals(TIMEOUT.markDuringStart());
+  }
+
   boolean isNewerThan(long nanos) {
     return creationNanos - nanos > 0;
   }

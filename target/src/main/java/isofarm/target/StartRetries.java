@@ -3,7 +3,6 @@ package isofarm.target;
 import isofarm.base.InconclusiveException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.Excuse;
-import isofarm.history.step.SandboxSteps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -90,13 +89,9 @@ final class StartRetries {
       return factory.startInstance(seed);
     } catch (InconclusiveException e) {
       StartCrashException crash = findCrash(e).orElseThrow(() -> e);
-      int startSeed = SandboxSteps.getStartSeed(seed.value());
       for (int offset = 1; offset <= FIRST_START_ATTEMPT_COUNT; offset++) {
-        int otherSeed = SandboxSteps.varyStartSeed(startSeed, startSeed + offset);
         try {
-          Instance instance =
-              factory.startInstance(
-                  seed.withValue(SandboxSteps.combineSeeds(otherSeed, seed.value())));
+          Instance instance = factory.startInstance(seed.varyStart(offset));
           instance.setRequestedSeed(seed.value());
           instance.addStartCrashes(List.of(crash));
           return instance;

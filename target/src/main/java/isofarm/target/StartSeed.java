@@ -1,5 +1,6 @@
 package isofarm.target;
 
+import isofarm.history.step.SandboxSteps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,13 @@ public record StartSeed(
     this(value, yieldPoints, skipsProbes, false, false);
   }
 
-  StartSeed withValue(int newValue) {
+  /**
+   * Returns this seed with the start seed that is {@code offset} after its own among the varied.
+   */
+  StartSeed varyStart(int offset) {
+    int startSeed = SandboxSteps.getStartSeed(value);
+    int newValue =
+        SandboxSteps.combineSeeds(SandboxSteps.varyStartSeed(startSeed, startSeed + offset), value);
     return new StartSeed(newValue, yieldPoints, skipsProbes, needsRealStart, omitsDiskFaults);
   }
 

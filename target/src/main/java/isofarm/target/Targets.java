@@ -73,6 +73,7 @@ public final class Targets {
   /** Opens a target that takes over {@code launcher}. */
   public static Target openTarget(TargetSpec spec, ProcessLauncher launcher) {
     SandboxLauncher sandboxes = new SandboxLauncher(launcher);
+    JavaOptionsControl javaOptions = new JavaOptionsControl();
     // Settings such as a page size affect the template directory that a SQL factory keeps.
     Map<List<?>, InstanceFactory> sqlFactories = new ConcurrentHashMap<>();
     Function<TargetSpec, InstanceFactory> factories =
@@ -85,7 +86,7 @@ public final class Targets {
                       resolved.usesSandbox()
                           ? new SqlInstanceFactory(resolved, sandboxes)
                           : new SqlInstanceFactory(resolved, launcher))
-              : new RespInstanceFactory(resolved, resolved.usesSandbox() ? sandboxes : launcher);
+              : javaOptions.createFactory(resolved, resolved.usesSandbox() ? sandboxes : launcher);
         };
     return new Target(
         spec, factories, sandboxes::close, new InstanceLimit(spec.getMaxInstanceCount()));

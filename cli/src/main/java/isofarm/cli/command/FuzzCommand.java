@@ -86,13 +86,15 @@ public final class FuzzCommand implements Callable<Integer> {
     }
   }
 
-  private int deriveSandboxSeed(Campaign campaign, boolean hasPreemptions) {
-    return SandboxSteps.deriveSeed(seed, hasPreemptions, campaign.target().maxInstances() != null);
+  private static boolean hasInstanceLimit(Campaign campaign) {
+    return campaign.target().maxInstances() != null;
   }
 
   private Campaign checkSetup(Target target, Campaign campaign) throws InterruptedException {
     try (Instance instance =
-        target.startInstance(deriveSandboxSeed(campaign, /* hasPreemptions= */ false))) {
+        target.startInstance(
+            SandboxSteps.deriveSeed(
+                seed, /* hasPreemptions= */ false, hasInstanceLimit(campaign)))) {
       return Preflight.checkInstance(instance, campaign);
     }
   }
@@ -103,7 +105,7 @@ public final class FuzzCommand implements Callable<Integer> {
     Target target = opened.withSettingsOf(spec);
     for (int attempt = 1; ; attempt++) {
       try (Instance instance =
-          target.startInstance(deriveSandboxSeed(campaign, parameters.races().needsSandbox()))) {
+          target.startInstance(parameters.deriveSandboxSeed(seed, hasInstanceLimit(campaign)))) {
         RunOutput output =
             new RunOutput(
                 outputDirectory,

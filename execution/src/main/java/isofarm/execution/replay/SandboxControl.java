@@ -47,6 +47,9 @@ public final class SandboxControl {
 
   private enum SandboxResult {
     FAILED,
+
+    /** The server went on after the memory fault of a child, which no native control can see. */
+    FAILED_IN_CHILD,
     PASSED,
     /** The control did not reach the refusals of the recording, and so says nothing about them. */
     PASSED_WITHOUT_REFUSAL
@@ -112,7 +115,9 @@ public final class SandboxControl {
     for (List<Step> sandboxed : List.of(plain, timed, plain)) {
       try {
         SandboxResult result = replayInSandbox(sandboxed, ++seed);
-        if (result == SandboxResult.PASSED || !passesNatively(plain)) {
+        if (result == SandboxResult.FAILED_IN_CHILD && !refused.hasUnprovenFeature()) {
+          return Cause.TARGET;
+        } else if (result == SandboxResult.PASSED || !passesNatively(plain)) {
           return Cause.TARGET;
         }
         hasFailedAlways &= result == SandboxResult.FAILED;
@@ -127,7 +132,9 @@ public final class SandboxControl {
   private SandboxResult replayInSandbox(List<Step> control, int seed) throws InterruptedException {
     try (Instance instance = target.withMode(ExecutionMode.SANDBOX).startInstance(seed)) {
       if (hasFailure(replayControl(instance, control))) {
-        return SandboxResult.FAILED;
+        return instance.survivesMemoryFault()
+            ? SandboxResult.FAILED_IN_CHILD
+            : SandboxResult.FAILED;
       }
       return instance.getRefusedFeatures().includesUnprovenFeaturesOf(refused)
           ? SandboxResult.PASSED

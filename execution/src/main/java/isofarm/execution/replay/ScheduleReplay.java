@@ -6,12 +6,14 @@ import isofarm.execution.StatementSource;
 import isofarm.execution.UnplannedReleaseException;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
+import isofarm.history.step.FaultLog;
 import isofarm.history.step.NodePermutation;
 import isofarm.history.step.RaceBlock;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Rotation;
 import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.target.Instance;
 import isofarm.target.routing.RoutingDriver;
 import java.util.Arrays;
@@ -110,7 +112,28 @@ public final class ScheduleReplay {
    * without the seed.
    */
   public static StatementSource createSourceBeforeDelay(List<Step> steps, boolean isPause) {
-    int endIndex = isPause ? findLastPause(steps) : DelayControl.findSuspensionStart(steps);
+    return createPrefixSource(
+        steps, isPause ? findLastPause(steps) : DelayControl.findSuspensionStart(steps));
+  }
+
+  /** Like {@link #createSourceBeforeDelay}, up to the first fault after the last recovery. */
+  public static StatementSource createSourceBeforeOutage(List<Step> steps) {
+    FaultLog faults = Transactions.splitSteps(steps).getFaults();
+    int endIndex = 0;
+    boolean isRecovered = true;
+    for (int index = 0; index < steps.size(); index++) {
+      Action action = steps.get(index).action();
+      if (action.startsFault()) {
+        endIndex = isRecovered ? index : endIndex;
+        isRecovered = false;
+      } else if (action instanceof Action.AwaitRecovery && !faults.hasFaultDuring(index, index)) {
+        isRecovered = true;
+      }
+    }
+    return createPrefixSource(steps, endIndex);
+  }
+
+  private static StatementSource createPrefixSource(List<Step> steps, int endIndex) {
     return new ScheduleSource(
         steps.subList(0, endIndex).stream()
             .filter(step -> !(step.action() instanceof Action.Seed))

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which errors, unknown outcomes and delays are failures of the target. */
 @Timeout(120)
@@ -291,6 +292,14 @@ class ErrorClassificationTest {
     assertThat(executeRunsUntilFailure(40))
         .isNotEmpty()
         .allSatisfy(failure -> assertThat(failure.cause()).contains(cause));
+  }
+
+  @Test
+  @ExpectedToFail(value = "known-14", withExceptions = AssertionError.class)
+  void defectThatLeavesEachTwentiethCommitUnknownIsFailure() throws Exception {
+    startServer("unknown COMMIT 0.05", "");
+
+    assertThat(executeRunsUntilFailure(40)).isNotEmpty();
   }
 
   @ParameterizedTest

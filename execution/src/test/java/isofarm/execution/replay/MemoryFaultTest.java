@@ -85,6 +85,49 @@ class MemoryFaultTest {
         .containsExactly(SEGMENTATION_FAULT);
   }
 
+  @Test
+  void faultOfAChildIsTheTargetsAlthoughNativeReplaysPass() throws Exception {
+    List<String> command = List.of(program.toString(), "{port}", "{data_dir}", "plain");
+    TargetSpec spec =
+        TestTargets.createSpec(command, TestTargets.LONG_TIMEOUT)
+            .withExecution(ExecutionMode.SANDBOX);
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance(1)) {
+      Replay replay =
+          ScheduleReplay.replaySchedule(
+              instance, parseSteps("1 BEGIN; 1 GET child"), ReplayObserver.NONE);
+
+      assertThat(replay.failures()).containsExactly(SEGMENTATION_FAULT);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"child, true", "segv, false"})
+  void serverBehindAShellSurvivesOnlyTheFaultOfItsChild(String key, boolean survives)
+      throws Exception {
+    List<String> command =
+        List.of(
+            "sh",
+            "-c",
+            "\"$@\"; exit $?",
+            "sh",
+            program.toString(),
+            "{port}",
+            "{data_dir}",
+            "plain");
+    TargetSpec spec =
+        TestTargets.createSpec(command, TestTargets.LONG_TIMEOUT)
+            .withExecution(ExecutionMode.SANDBOX);
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance(1)) {
+      var unused =
+          ScheduleReplay.replaySchedule(
+              instance, parseSteps("1 BEGIN; 1 GET " + key), ReplayObserver.NONE);
+
+      assertThat(instance.survivesMemoryFault()).isEqualTo(survives);
+    }
+  }
+
   /** A run that ends at its time limit has no final health check. */
   @Test
   void faultOfAChildEndsTheRunAtItsStatement() throws Exception {

@@ -3,7 +3,6 @@ package isofarm.execution.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import isofarm.base.InconclusiveException;
 import isofarm.config.CampaignFile;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
@@ -24,11 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts of fault_server.c that fail, and are repeated. */
@@ -192,17 +193,35 @@ class StartCrashTest {
         .isNotEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "version-check-never-starts",
-      withExceptions = InconclusiveException.class)
-  void scriptThatParsesTheFirstLineOfTheJavaVersionStarts() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"NATIVE, false", "SANDBOX, false", "SANDBOX, true"})
+  void scriptThatParsesTheFirstLineOfTheJavaVersionStarts(ExecutionMode mode, boolean usesAgent)
+      throws Exception {
+    assumeThat(mode == ExecutionMode.NATIVE || Sandbox.findUnavailabilityCause().isEmpty())
+        .isTrue();
     Path java = Path.of(System.getProperty("java.home"), "bin", "java");
     String script = java + " -version 2>&1 | head -n 1 | grep -q ' version ' && exec \"$@\"";
-    try (Target target =
-            Targets.openTarget(createSpec("none", "sh", "-c", script, "sh"), directory);
-        Instance instance = target.startInstance()) {
+    TargetSpec spec = createSpec("none", "sh", "-c", script, "sh").withExecution(mode);
+    try (Target target = Targets.openTarget(spec, directory);
+        Instance instance = target.startInstance(SandboxSteps.deriveSeed(1, usesAgent, false))) {
       assertThat(replayTransaction(instance).failures()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"$n = 0", "$n -le 1", "$((n % 2)) = 0"})
+  void failedFirstStartsDoNotRemoveTheJavaOptions(String test) throws Exception {
+    String script =
+        "n=$(cat $0 2>/dev/null || echo 0); echo $((n + 1)) >$0; [ %s ] && exit 1; env; exec \"$@\""
+            .formatted(test);
+    Path scriptFile =
+        Files.writeString(
+            directory.resolve("start.sh"), script.replace("$0", directory + "/count"));
+    try (Target target =
+            Targets.openTarget(createSpec("none", "sh", scriptFile.toString()), directory);
+        InstancePool pool = new InstancePool(target, 0);
+        Instance instance = pool.startFreshInstance()) {
+      assertThat(instance.readLog()).contains("-Djava.io.tmpdir=");
     }
   }
 
@@ -237,32 +256,56 @@ class StartCrashTest {
   }
 
   @Test
-  @ExpectedToFail(value = "time-seeded-bug-is-fixed", withExceptions = AssertionError.class)
   void sandboxedStartsHaveDifferentProcessIds() throws Exception {
-    assertThat(listSandboxedOutputs("echo $$")).hasSizeGreaterThan(1);
+    assertThat(listSandboxedOutputs("echo $$")).hasSize(3);
   }
 
   @Test
-  @ExpectedToFail(value = "eight-starts", withExceptions = AssertionError.class)
-  void shortCampaignHasMoreThanEightSandboxedStarts() {
+  void sandboxedAccessTimeOfANewFileFollowsTheWallClock() throws Exception {
     assertThat(
-            LongStream.range(0, 100)
-                .mapToInt(run -> SandboxSteps.deriveSeed(run, false, false))
-                .map(SandboxSteps::getStartSeed)
-                .distinct()
-                .count())
-        .isGreaterThan(SandboxSteps.VARIED_START_COUNT);
+            listSandboxedOutputs("touch /tmp/a; echo age=$(($(date +%s) - $(stat -c %X /tmp/a)))"))
+        .allMatch(log -> log.contains("age=0"));
+  }
+
+  @Test
+  void onlyNewStartsForPreemptionsSeeSeveralProcessors() throws Exception {
+    Map<Integer, Integer> countsBySeed =
+        Map.of(
+            SandboxSteps.deriveSeed(1, true, false), 4,
+            SandboxSteps.deriveSeed(1, false, false), 1,
+            SandboxSteps.combineSeeds(1, 1), 1);
+    for (Map.Entry<Integer, Integer> entry : countsBySeed.entrySet()) {
+      assertThat(listSandboxedOutputs("nproc", IntStream.of(entry.getKey())))
+          .allMatch(log -> log.startsWith(entry.getValue() + "\n"));
+    }
+  }
+
+  @Test
+  void startsOfOlderFormatsKeepTheirProcessIdsAndAccessTimes() throws Exception {
+    assertThat(
+            listSandboxedOutputs(
+                "touch /tmp/a; echo $$ $(stat -c %X /tmp/a)",
+                IntStream.of(0, 5, 70).map(start -> SandboxSteps.combineSeeds(start, 1))))
+        .singleElement()
+        .asString()
+        .startsWith("2 1900000000");
   }
 
   /** Returns the distinct outputs of {@code command} in four starts with three start seeds. */
   private Set<String> listSandboxedOutputs(String command) throws Exception {
+    return listSandboxedOutputs(
+        command,
+        LongStream.of(0, 0, 8 << 9, 16 << 9)
+            .mapToInt(run -> SandboxSteps.deriveSeed(run, false, false)));
+  }
+
+  private Set<String> listSandboxedOutputs(String command, IntStream seeds) throws Exception {
     assumeThat(Sandbox.findUnavailabilityCause()).isEmpty();
     TargetSpec spec = createSpec("none", "sh", "-c", command + "; exec \"$@\"", "sh");
     Set<String> logs = new TreeSet<>();
     try (Target target = Targets.openTarget(spec.withExecution(ExecutionMode.SANDBOX), directory)) {
-      for (long runSeed : List.of(0L, 0L, 8L << 9, 16L << 9)) {
-        try (Instance instance =
-            target.startInstance(SandboxSteps.deriveSeed(runSeed, false, false))) {
+      for (int seed : seeds.toArray()) {
+        try (Instance instance = target.startInstance(seed)) {
           logs.add(instance.readLog());
         }
       }

@@ -3,6 +3,7 @@ package isofarm.history.run;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.base.InvalidInputException;
+import isofarm.history.step.SandboxSteps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param sleepMillis how long a native run once releases nothing, so that timers in the target fire
  * @param timeouts those that earlier runs have measured during faults; null if none has
  * @param mode in a stored run, the mode in which it executed
+ * @param startOffset selects a sandboxed start that nearby runs do not share; 0 for a shared one
  */
 @JsonIgnoreProperties("race_width")
 public record RunParameters(
@@ -36,7 +38,8 @@ public record RunParameters(
     Map<String, List<Integer>> weights,
     int sleepMillis,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TargetTimeouts timeouts,
-    RunMode mode) {
+    RunMode mode,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int startOffset) {
   public static final int FORMAT = 4;
 
   public RunParameters {
@@ -70,7 +73,8 @@ public record RunParameters(
         weights,
         sleepMillis,
         null,
-        RunMode.NATIVE);
+        RunMode.NATIVE,
+        0);
   }
 
   public RunParameters withLength(int newOperationCount, Duration newTimeLimit) {
@@ -85,7 +89,8 @@ public record RunParameters(
         weights,
         sleepMillis,
         timeouts,
-        mode);
+        mode,
+        startOffset);
   }
 
   public RunParameters withMode(RunMode newMode) {
@@ -100,7 +105,15 @@ public record RunParameters(
         weights,
         sleepMillis,
         timeouts,
-        newMode);
+        newMode,
+        startOffset);
+  }
+
+  /** Returns the seed of the sandbox in which the run of {@code runSeed} executes. */
+  public int deriveSandboxSeed(long runSeed, boolean hasInstanceLimit) {
+    return startOffset == 0
+        ? SandboxSteps.deriveSeed(runSeed, races.needsSandbox(), hasInstanceLimit)
+        : SandboxSteps.deriveSeedWithStart(runSeed, races.needsSandbox(), startOffset);
   }
 
   /** Returns the parameters of the run that replaces this one where there is no sandbox. */
@@ -116,7 +129,8 @@ public record RunParameters(
         weights,
         sleepMillis,
         timeouts,
-        RunMode.NATIVE);
+        RunMode.NATIVE,
+        0);
   }
 
   /** Returns these parameters for a run of this version's generator. */
@@ -132,6 +146,7 @@ public record RunParameters(
         weights,
         sleepMillis,
         timeouts,
-        mode);
+        mode,
+        startOffset);
   }
 }

@@ -15,11 +15,15 @@ public final class SandboxSteps {
    */
   public static final int VARIED_START_COUNT = 8;
 
+  /** The start seeds with the agent. As many are without it. */
+  public static final int START_COUNT = 64;
+
   /** A case whose sleeps total more than this is not replayed in real time. */
   private static final int MAX_REAL_SLEEP_MILLIS = 10_000;
 
+  private static final int PREEMPTION_PROCESSOR_COUNT = 4;
   private static final int START_SHIFT = 24;
-  private static final int WITHOUT_AGENT = 1 << 6;
+  private static final int WITHOUT_AGENT = START_COUNT;
 
   /** The sign of a seed. The seeds of formats 4 and 5 lack it, and all start at the same time. */
   private static final int OWN_WALL_TIME = 1 << 7;
@@ -38,9 +42,18 @@ public final class SandboxSteps {
    *     that four consecutive seeds share a draw
    */
   public static int deriveSeed(long runSeed, boolean hasPreemptions, boolean hasInstanceLimit) {
-    int offset =
+    return deriveSeedWithStart(
+        runSeed,
+        hasPreemptions,
         new SplittableRandom(hasInstanceLimit ? runSeed >>> 2 : runSeed)
-            .nextInt(VARIED_START_COUNT);
+            .nextInt(VARIED_START_COUNT));
+  }
+
+  /**
+   * Like {@link #deriveSeed}, for the start that is {@code offset} after the oldest one of nearby
+   * runs. They share the offsets below {@link #VARIED_START_COUNT}.
+   */
+  public static int deriveSeedWithStart(long runSeed, boolean hasPreemptions, int offset) {
     int startSeed = ((int) (runSeed >>> RUNS_PER_NEW_START_BITS) + offset) & (WITHOUT_AGENT - 1);
     return combineSeeds(
         OWN_WALL_TIME | (hasPreemptions ? startSeed : startSeed | WITHOUT_AGENT), runSeed);
@@ -57,9 +70,27 @@ public final class SandboxSteps {
    */
   public static Duration computeWallClockOffset(int startSeed) {
     SplittableRandom random = new SplittableRandom(startSeed & ~WITHOUT_AGENT);
-    return (startSeed & OWN_WALL_TIME) == 0
+    return isOlderStartSeed(startSeed)
         ? Duration.ZERO
         : Duration.ofSeconds(random.nextLong(SECONDS_PER_DAY), random.nextInt(1000) * 1000L);
+  }
+
+  /** Returns whether {@code startSeed} must execute as it did in formats 4 and 5. */
+  public static boolean isOlderStartSeed(int startSeed) {
+    return (startSeed & OWN_WALL_TIME) == 0;
+  }
+
+  /** Returns how much higher than the default the process ids of {@code startSeed} are. */
+  public static int getProcessIdOffset(int startSeed) {
+    return isOlderStartSeed(startSeed) ? 0 : startSeed % START_COUNT;
+  }
+
+  /**
+   * Returns how many processors the programs of {@code startSeed} see. A target that starts one
+   * thread for each could run nothing else during a preemption on a single one.
+   */
+  public static int getProcessorCount(int startSeed) {
+    return usesAgent(startSeed) && !isOlderStartSeed(startSeed) ? PREEMPTION_PROCESSOR_COUNT : 1;
   }
 
   /** Returns the part of {@code seed} from which a sandbox derives its choices. */

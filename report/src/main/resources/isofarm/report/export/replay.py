@@ -702,9 +702,13 @@ class Launcher:
         self.reserves_ports = True
         # Whether another program listens for the server, as for one in a container.
         self.has_forwarder = False
+        self.has_started = False
 
     def start_server(self, resources: contextlib.ExitStack) -> Server:
-        """Starts again on other ports after an exit, or if another program has taken one."""
+        """Starts again on other ports after an exit, or if another program has taken one.
+
+        Raises ServerFailure if a server that has started before crashes.
+        """
         has_exited = had_foreign_listener = False
         while True:
             with contextlib.ExitStack() as attempt:
@@ -713,7 +717,11 @@ class Launcher:
                 try:
                     wait_until_ready(server.port, self.arguments.start_timeout, server)
                 except ConnectionError as error:
-                    if has_exited:
+                    # A first start can abort because it cannot bind a reserved port.
+                    has_crashed = server.has_crashed(includes_abort=self.has_started)
+                    if has_crashed and self.has_started:
+                        raise ServerFailure(f"a crash during a start: {error}") from error
+                    if has_exited or has_crashed:
                         raise
                     print(f"{error}; starting again without reserved ports", file=sys.stderr)
                     has_exited, self.reserves_ports = True, False
@@ -721,6 +729,7 @@ class Launcher:
                 is_foreign = not self.has_forwarder and server.has_foreign_listener()
                 if had_foreign_listener or not is_foreign:
                     self.has_forwarder |= is_foreign
+                    self.has_started = True
                     resources.push(attempt.pop_all())
                     return server
                 had_foreign_listener = True
@@ -812,7 +821,11 @@ def replay_case(arguments: argparse.Namespace) -> int:
     # A run with a problem is no evidence of absence, so another one replaces it.
     while run_index < arguments.runs + len(problems) * (2 * len(problems) < arguments.runs):
         with contextlib.ExitStack() as resources:
-            server = None if arguments.port else launcher.start_server(resources)
+            try:
+                server = None if arguments.port else launcher.start_server(resources)
+            except ServerFailure as failure:
+                print(f"reproduced: {failure}")
+                return 1
             port = server.port if server else arguments.port
             if not server:
                 wait_until_ready(port, arguments.start_timeout)

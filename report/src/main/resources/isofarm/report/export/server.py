@@ -16,6 +16,7 @@ PLACEHOLDER = re.compile(r"\{(node|data_dir|port|client_port:1|port:[\w.-]+)}")
 # The processes of the server inherit this environment variable, also if they leave its session.
 NODE_VARIABLE = "ISOFARM_EXPORT_NODE"
 TCP_LISTEN = "0A"
+FAULT_SIGNALS = (signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE)
 
 
 def list_listeners(port: int) -> set[str]:
@@ -86,6 +87,11 @@ class Server:
         status = self.process.poll()
         if status is not None and (status != 0 or not self.list_processes()):
             raise ConnectionError(f"the server exited with status {status}")
+
+    def has_crashed(self, includes_abort: bool) -> bool:
+        """Returns whether a fault's signal ended the server. A shell reports 128 + signal."""
+        numbers = (*FAULT_SIGNALS, signal.SIGABRT) if includes_abort else FAULT_SIGNALS
+        return any(self.process.poll() in (-number, 128 + number) for number in numbers)
 
     def close(self) -> None:
         process_ids = self.list_processes()

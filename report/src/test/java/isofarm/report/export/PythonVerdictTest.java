@@ -223,6 +223,20 @@ class PythonVerdictTest {
         .contains("without reserved ports");
   }
 
+  @ParameterizedTest
+  @CsvSource({"SEGV, 1, 3", "SEGV, 2, 1", "ABRT, 1, 0", "ABRT, 2, 1", "KILL, 2, 0"})
+  void crashDuringAStartIsNoPortProblem(String signal, int failingStart, int expectedCode)
+      throws Exception {
+    String wrapper =
+        "ulimit -c 0; echo >> $0/starts; [ $(wc -l < $0/starts) = %d ] && kill -%s $$; exec python3 $1 $2"
+            .formatted(failingStart, signal);
+
+    runScript(
+        expectedCode,
+        Cases.createCase("a", Cases.WRITE_SKEW),
+        List.of("--runs=3", "--", "sh", "-c", wrapper, directory.toString(), SERVER, "{port}"));
+  }
+
   @Test
   void commandMayLeaveTheServerInTheBackground() throws Exception {
     List<String> arguments = List.of("--", "sh", "-c", "python3 $0 $1 & exit 0", SERVER, "{port}");

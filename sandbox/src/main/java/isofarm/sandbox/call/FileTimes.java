@@ -4,7 +4,6 @@ import static isofarm.sandbox.time.Nanos.MILLISECOND;
 import static isofarm.sandbox.time.Nanos.SECOND;
 
 import isofarm.sandbox.guest.GuestThread;
-import isofarm.sandbox.guest.InodeNumbers;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.namespace.PrivateMounts;
@@ -26,10 +25,10 @@ final class FileTimes {
 
   final long privateDevice;
   private final long realStartTime;
-  private final InodeNumbers inodeNumbers;
+  private final Machine machine;
 
   FileTimes(Machine machine) {
-    inodeNumbers = machine.inodeNumbers;
+    this.machine = machine;
     Path directory = machine.init.getHostPath(PrivateMounts.DATA_ROOT);
     try {
       privateDevice = (Long) Files.getAttribute(directory, "unix:dev");
@@ -41,6 +40,11 @@ final class FileTimes {
 
   static long getWallTime(GuestThread thread) {
     return thread.process.node.clock.getValue(NodeClock.CLOCK_REALTIME);
+  }
+
+  /** The inode's access time would show the host's clock after a read. */
+  long getAccessTime(long modificationTime) {
+    return machine.usesOlderBehavior ? DEFAULT_TIME : modificationTime;
   }
 
   boolean isRealTime(long time) {
@@ -67,7 +71,7 @@ final class FileTimes {
       return false;
     }
     // The first change of a file is its creation.
-    inodeNumbers.recordBirthTime(
+    machine.inodeNumbers.recordBirthTime(
         status.getLong(StatusCalls.DEVICE_OFFSET), status.getLong(StatusCalls.INODE_OFFSET), time);
     ByteBuffer times = Libc.createStructure(2 * TimeFormat.SIZE);
     times

@@ -152,7 +152,9 @@ final class StatusCalls {
         .putLong(status.getLong(SIZE_OFFSET))
         .putLong(status.getLong(BLOCK_COUNT_OFFSET))
         .putLong(0);
-    extended.putLong(FileTimes.DEFAULT_TIME / SECOND).putLong(0);
+    extended
+        .putLong(status.getLong(ACCESS_TIME_OFFSET))
+        .putLong(status.getLong(ACCESS_TIME_OFFSET + Long.BYTES));
     extended.putLong(birthTime / SECOND).putLong(birthTime % SECOND);
     for (int offset : new int[] {CHANGE_TIME_OFFSET, MODIFICATION_TIME_OFFSET}) {
       extended.putLong(status.getLong(offset)).putLong(status.getLong(offset + Long.BYTES));
@@ -180,7 +182,7 @@ final class StatusCalls {
         inodeNumbers.getGuestNumber(status.getLong(DEVICE_OFFSET), status.getLong(INODE_OFFSET)));
     putTime(status, MODIFICATION_TIME_OFFSET, time);
     putTime(status, CHANGE_TIME_OFFSET, time);
-    putTime(status, ACCESS_TIME_OFFSET, FileTimes.DEFAULT_TIME);
+    putTime(status, ACCESS_TIME_OFFSET, times.getAccessTime(time));
     // A database may skip the syncs of a file that shares its device with /dev/shm.
     boolean isSharedMemory =
         status.getLong(DEVICE_OFFSET) == times.privateDevice

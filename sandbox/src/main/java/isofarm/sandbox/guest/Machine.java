@@ -60,6 +60,9 @@ public final class Machine {
   /** How much later than the default the wall clocks of new nodes start. */
   public long wallClockOffset;
 
+  /** See {@link isofarm.sandbox.Sandbox#useOlderBehavior}. */
+  public boolean usesOlderBehavior;
+
   /** The nodes whose deferred kill is due. The supervisor kills them before any thread runs. */
   public final Queue<GuestNode> nodesToKill = new ArrayDeque<>();
 
@@ -81,10 +84,11 @@ public final class Machine {
   public void rebootNode(GuestNode node) throws IOException {
     ipcObjects.removeObjects(init, node.number);
     node.clock.restartUptime();
-    // In a cluster the downtime would be a skew, and other clock values would change the elections
-    // of stored cases.
     if (nodes.size() == 1) {
       node.clock.restartClocks(REBOOT_DOWNTIME);
+    } else if (!usesOlderBehavior) {
+      // In a cluster a downtime would be a skew.
+      node.clock.restartClocks(0);
     }
   }
 

@@ -56,6 +56,7 @@ public final class AgentHost {
   private static final Pattern VARIABLE_WITH_OPTION =
       Pattern.compile("(^|\\x00)" + VARIABLE + "=[^\\x00]*(" + ANY_OPTION + ")");
 
+  private static final int MAX_LAUNCHER_BYTES = 1 << 16;
   private static final int VERSION_OFFSET = 7;
   private static final int JAVA_8_VERSION = 52;
 
@@ -129,15 +130,21 @@ public final class AgentHost {
   /**
    * After execve, replaces isofarm's option in the environment by the one with which the program's
    * Java runtime gets the agent, or by spaces if that could not start with any.
+   *
+   * @param detectsRenamedLauncher whether the launcher may have another name than java
    */
-  public static void prepareProgram(GuestThread thread) {
+  public static void prepareProgram(GuestThread thread, boolean detectsRenamedLauncher) {
     thread.process.hasPatchedJavaBase = false;
     int hostTid = thread.tracee.hostTid;
     try {
       Path program = Files.readSymbolicLink(ProcFiles.getPath(hostTid, "exe"));
       Path file = ProcFiles.getPath(hostTid, "root" + program.resolveSibling("../release"));
-      boolean isLauncher = program.endsWith("java");
       boolean hasRelease = Files.isRegularFile(file);
+      boolean isLauncher =
+          program.endsWith("java")
+              || (hasRelease
+                  && detectsRenamedLauncher
+                  && hasLauncherCode(ProcFiles.getPath(hostTid, "exe")));
       if (isLauncher || hasRelease) {
         setOption(
             thread,
@@ -146,6 +153,16 @@ public final class AgentHost {
       }
     } catch (IOException e) {
       // An unreadable file lists no modules.
+    }
+  }
+
+  /** The tools of a JDK call the same function, each with its own name in place of java. */
+  private static boolean hasLauncherCode(Path program) {
+    try (InputStream input = Files.newInputStream(program)) {
+      String code = new String(input.readNBytes(MAX_LAUNCHER_BYTES), StandardCharsets.ISO_8859_1);
+      return code.contains("JLI_Launch") && code.contains("\0java\0");
+    } catch (IOException e) {
+      return false; // A program can be executable without being readable.
     }
   }
 
@@ -180,7 +197,10 @@ public final class AgentHost {
         VARIABLE_WITH_OPTION.matcher(environment).find()
             || arguments.contains(OPTION)
             || arguments.contains(BasePatch.OPTION_PREFIX);
-    if (restoresOption && !hasOption && !option.isEmpty()) {
+    // Since Java 24, the agent causes a warning that would precede the version.
+    boolean printsVersion =
+        arguments.endsWith("\0-version\0") || arguments.endsWith("\0--version\0");
+    if (restoresOption && !hasOption && !option.isEmpty() && !printsVersion) {
       InitialStack.insertArgument(thread, option);
     }
   }

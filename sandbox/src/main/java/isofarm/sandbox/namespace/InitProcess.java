@@ -217,13 +217,24 @@ public final class InitProcess {
       failure = "cannot execute " + command.get(0);
     }
     if (result != 0) {
-      Libc.callKernel(KILL, child.tracee.hostTid, SIGKILL, 0, 0);
-      child.tracee.reapThread();
+      killChild(child);
       throw new IOException(failure + " in the sandbox: " + Libc.strerror((int) -result));
     }
     child.tracee.setSignalMask(0);
     child.tracee.loadRegisters();
     return child.tracee;
+  }
+
+  /** Uses up {@code count} process ids. Not every machine allows a write to ns_last_pid. */
+  public void skipProcessIds(int count) {
+    for (int index = 0; index < count; index++) {
+      killChild(init.forkProcess());
+    }
+  }
+
+  private static void killChild(CallInjector child) {
+    Libc.callKernel(KILL, child.tracee.hostTid, SIGKILL, 0, 0);
+    child.tracee.reapThread();
   }
 
   /** Searches PATH as execvp does. */

@@ -11,7 +11,7 @@ public record TemporaryDirectory(Path path) {
   /** The mode of /tmp, because the command may switch to another user. */
   private static final int MODE = 01777;
 
-  private static final String JAVA_OPTIONS = "JAVA_TOOL_OPTIONS";
+  public static final String JAVA_OPTIONS = "JAVA_TOOL_OPTIONS";
 
   void createDirectory() throws IOException {
     Files.setAttribute(Files.createDirectory(path), "unix:mode", MODE);

@@ -16,14 +16,18 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts servers that speak the target protocol. */
 public final class RespInstanceFactory implements InstanceFactory {
   private final TargetSpec spec;
   private final Launcher launcher;
+  private final List<String> commandPrefix;
 
-  public RespInstanceFactory(TargetSpec spec, Launcher launcher) {
+  /** The words of {@code commandPrefix} precede those of {@code target.command}. */
+  public RespInstanceFactory(TargetSpec spec, Launcher launcher, List<String> commandPrefix) {
+    this.commandPrefix = commandPrefix;
     this.spec = spec;
     this.launcher = launcher;
   }
@@ -36,7 +40,9 @@ public final class RespInstanceFactory implements InstanceFactory {
   @Override
   public Instance startInstance(StartSeed seed) throws InterruptedException {
     return launcher.startDeployment(
-        spec.jdbc() == null ? spec.substituteSettings() : JdbcCommand.buildCommand(spec),
+        spec.jdbc() == null
+            ? Stream.concat(commandPrefix.stream(), spec.substituteSettings().stream()).toList()
+            : JdbcCommand.buildCommand(spec),
         spec.jdbc() == null ? Map.of() : JdbcCommand.buildEnvironment(spec),
         seed,
         deployment ->

@@ -19,6 +19,7 @@ import isofarm.target.Preemptor;
 import isofarm.target.RefusedFeatures;
 import isofarm.target.ServerConnector;
 import isofarm.target.StartCrashException;
+import isofarm.target.StartExitException;
 import isofarm.target.StartSeed;
 import isofarm.target.TargetClock;
 import isofarm.target.TargetFailureException;
@@ -48,6 +49,9 @@ final class SandboxDeployment implements Deployment {
 
   /** Bounds the wait for a node that is crashing beside one that is busy. */
   private static final long EXIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** How long a command must outlive the memory fault of one of its processes. */
+  private static final long SURVIVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ProcessLauncher launcher;
   private final TargetSpec spec;
@@ -229,7 +233,7 @@ final class SandboxDeployment implements Deployment {
     if (failed.hasExited() && (failed.hasMemoryFault() || failed.explainExit().isAbnormalExit())) {
       throw new StartCrashException(message, failed.explainExit());
     }
-    throw new InconclusiveException(message);
+    throw failed.hasExited() ? new StartExitException(message) : new InconclusiveException(message);
   }
 
   @Override
@@ -315,6 +319,14 @@ final class SandboxDeployment implements Deployment {
   @Override
   public boolean hasMemoryFault() {
     return nodes.stream().anyMatch(SandboxNode::hasMemoryFault);
+  }
+
+  @Override
+  public boolean survivesMemoryFault() throws InterruptedException {
+    // The shell that has started a crashed server still has to exit.
+    return hasMemoryFault()
+        && !clock.runUntil(
+            () -> nodes.stream().noneMatch(SandboxNode::outlivesMemoryFault), SURVIVAL_NANOS);
   }
 
   @Override

@@ -163,11 +163,16 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
     return runOnNewSandbox(
         key.command().words(),
         SandboxOptions.ofSeed(SandboxSteps.getStartSeed(SandboxSteps.getChoiceSeed(seed.value())))
+            .withCpuCount(SandboxSteps.getProcessorCount(key.startSeed()))
             .withYieldPoints(key.yieldPoints())
             .withEndlessLoops(endlessLoops),
         sandbox -> {
           sandbox.setWallClockOffset(
               SandboxSteps.computeWallClockOffset(key.startSeed()).toNanos());
+          sandbox.skipProcessIds(SandboxSteps.getProcessIdOffset(key.startSeed()));
+          if (SandboxSteps.isOlderStartSeed(key.startSeed())) {
+            sandbox.useOlderBehavior();
+          }
           StartedSandbox started =
               new StartedSandbox(key, sandbox, processLauncher.getSpec(), paths);
           boolean isInstance =
@@ -298,6 +303,8 @@ public final class SandboxLauncher implements Launcher, AutoCloseable {
             SandboxOptions.ofSeed(0).withYieldPoints(yieldPoints),
             sandbox -> {
               try (SandboxHost host = createHost(sandbox, isIntact -> closeSandbox(sandbox))) {
+                // Stored cases of every format start from this template.
+                sandbox.useOlderBehavior();
                 SandboxHost.writeFiles(sandbox, files);
                 SandboxHost.createDirectory(sandbox, TEMPLATE_DIRECTORY);
                 for (List<String> command : commands) {

@@ -200,6 +200,10 @@ final class SandboxNode implements Server {
             || (hasEnded() && log.showsMemoryFault(node.getExitCode().orElseThrow())));
   }
 
+  boolean outlivesMemoryFault() {
+    return hasMemoryFault() && node.isRunning() && !hasEnded();
+  }
+
   boolean hasExitedAfterDiskError() {
     return state != NodeState.KILLED && hasEnded() && !hasExited();
   }

@@ -16,7 +16,6 @@ import isofarm.history.run.ReplayMode;
 import isofarm.history.run.RunMode;
 import isofarm.history.run.RunParameters;
 import isofarm.history.step.RaceBlock;
-import isofarm.history.step.SandboxSteps;
 import isofarm.history.step.Step;
 import isofarm.shrinker.exchange.TriggerCache;
 import isofarm.target.Instance;
@@ -114,14 +113,17 @@ public final class SlotInstances implements AutoCloseable {
   }
 
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */
-  public Instance acquireInstanceForRun(RaceMode races, long seed) throws InterruptedException {
+  public Instance acquireInstanceForRun(RunParameters parameters, long seed)
+      throws InterruptedException {
+    RaceMode races = parameters.races();
     SlotPool pool = preparePoolForRun(races);
     if (pool.spec().usesSandbox()) {
       pool.instances().evictIdleInstances();
+      // No later run would use the snapshot of a start that is not shared.
+      boolean needsRealStart =
+          parameters.startOffset() != 0 || !build.getSnapshotUse().allowsSnapshot(races);
       return pool.instances()
-          .startSandboxedInstance(
-              createStartSeed(races, seed)
-                  .withRealStart(!build.getSnapshotUse().allowsSnapshot(races)));
+          .startSandboxedInstance(createStartSeed(parameters, seed).withRealStart(needsRealStart));
     }
     startInstances(pool.instances());
     return pool.instances().acquireFreshInstance();
@@ -136,17 +138,16 @@ public final class SlotInstances implements AutoCloseable {
   }
 
   /** Like {@link #acquireInstanceForRun}, for a sandboxed run that must use a real start. */
-  public Instance startSandboxWithoutSnapshot(RaceMode races, long seed)
+  public Instance startSandboxWithoutSnapshot(RunParameters parameters, long seed)
       throws InterruptedException {
-    return preparePoolForRun(races)
+    return preparePoolForRun(parameters.races())
         .instances()
-        .startSandboxedInstance(createStartSeed(races, seed).withRealStart(true));
+        .startSandboxedInstance(createStartSeed(parameters, seed).withRealStart(true));
   }
 
-  private StartSeed createStartSeed(RaceMode races, long seed) {
+  private StartSeed createStartSeed(RunParameters parameters, long seed) {
     return new StartSeed(
-        SandboxSteps.deriveSeed(
-            seed, races.needsSandbox(), getCampaign().target().maxInstances() != null));
+        parameters.deriveSandboxSeed(seed, getCampaign().target().maxInstances() != null));
   }
 
   private SlotPool preparePoolForRun(RaceMode races) throws InterruptedException {

@@ -94,7 +94,7 @@ final class FuzzRun implements RunListener {
         executeOnInstance(
             instances.omitsDiskFaults(parameters)
                 ? instances.startInstanceWithoutDiskFaults(parameters.races())
-                : instances.acquireInstanceForRun(parameters.races(), task.seed()),
+                : instances.acquireInstanceForRun(parameters, task.seed()),
             target,
             parameters);
     if (isAttemptRejected) {
@@ -102,9 +102,7 @@ final class FuzzRun implements RunListener {
       minStatementCount = result.statistics().statementCount();
       result =
           executeOnInstance(
-              instances.startSandboxWithoutSnapshot(parameters.races(), task.seed()),
-              target,
-              parameters);
+              instances.startSandboxWithoutSnapshot(parameters, task.seed()), target, parameters);
     }
     if (target.usesSandbox()) {
       build.getSnapshotUse().recordRun(parameters.races(), sightingCount > 0);

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.api.campaign.CampaignDefinition;
 import isofarm.config.Campaign;
 import isofarm.config.CampaignFile;
-import isofarm.history.run.RaceMode;
 import isofarm.history.run.ReplayMode;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
 import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
+import isofarm.search.SearchGuide;
 import isofarm.shim.Feature;
 import isofarm.shrinker.InMemoryDriver;
 import isofarm.standin.engine.EngineKind;
@@ -76,7 +76,10 @@ class SlotInstancesTest {
     try (SlotInstances instances = openInstances(maxInstances)) {
       for (int index = 0; index < 10; index++) {
         if (index % 3 != 0) {
-          instances.returnInstance(instances.acquireInstanceForRun(RaceMode.NONE, 1), true);
+          instances.returnInstance(
+              instances.acquireInstanceForRun(
+                  new SearchGuide(instances.getCampaign()).chooseParameters(1), 1),
+              true);
         }
         int earlierStartCount = startCount.get();
 

@@ -375,7 +375,7 @@ class SightingExaminerTest implements TimeSource {
     RunOrigin origin =
         RunOrigin.forCampaign(
             campaign.withTarget(campaign.target().drawSettings(seed)), seed, null, "");
-    Instance instance = build.acquireInstanceForRun(parameters.races(), 1);
+    Instance instance = build.acquireInstanceForRun(parameters, 1);
     SeedRunner.runSeed(
         instance,
         Duration.ZERO,
