@@ -104,6 +104,15 @@ CASE(library) {
   ((void (*)(void))dlsym(dlopen(LIBRARY, RTLD_NOW), "run_in_library"))();
 }
 
+/* Loads a temporary copy of the library and deletes it, as a JNI binding does. */
+CASE(deleted_library) {
+  if (system("cp " LIBRARY " /tmp/libextracted.so") != 0) exit(2);
+  void *library = dlopen("/tmp/libextracted.so", RTLD_NOW);
+  unlink("/tmp/libextracted.so");
+  usleep(100000);
+  ((void (*)(void))dlsym(library, "run_in_library"))();
+}
+
 /* Exits with 1 if data changes that lies where the library was, and equals its lock prefixes. */
 CASE(unloaded_library) {
   void *library = dlopen(LIBRARY, RTLD_NOW);

@@ -94,7 +94,7 @@ final class Supervisor implements AutoCloseable {
       cleanups.push(locations::closeSymbolizers);
       AgentHost.writeJar(init.getHostPath(AgentHost.JAR));
       siteTraps = new SiteTraps(machine, preemptions, locations);
-      dispatcher = new CallDispatcher(machine, breakpoints);
+      dispatcher = new CallDispatcher(machine, breakpoints, locations);
     } catch (IOException | RuntimeException e) {
       cleanups.forEach(Runnable::run);
       throw e;

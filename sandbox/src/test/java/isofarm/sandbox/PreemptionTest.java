@@ -67,6 +67,23 @@ class PreemptionTest {
     }
   }
 
+  @Test
+  void libraryThatWasDeletedAfterItsLoadHasLocations() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      Programs.startNode(sandbox, program.toString(), "deleted_library");
+      sandbox.runFor(50 * MILLISECOND);
+      List<Hit> hits = new ArrayList<>();
+
+      sandbox.getPreemptions().armSelector(0, Set.of(SiteKind.ATOMIC), hit -> !hits.add(hit), 0);
+      sandbox.runFor(SECOND);
+
+      assertThat(hits)
+          .flatExtracting(hit -> sandbox.getLocations().describeLocation(hit.location()))
+          .extracting(Frame::function)
+          .contains("increment_with_atomic");
+    }
+  }
+
   private static void assertOneLostUpdate(List<Run> runs, String function) {
     assertThat(runs).allMatch(run -> run.hit() != null);
     assertThat(runs).allMatch(run -> run.hasLostUpdate() || run.result().equals(CORRECT_RESULT));

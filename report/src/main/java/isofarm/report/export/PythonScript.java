@@ -94,7 +94,9 @@ public final class PythonScript {
       return ReplayScript.renderFailureScript(steps);
     }
     return fillTemplate(
-        formatAbsenceRule(AbsenceRule.MINIMUM_RUN_COUNT, "")
+        formatAbsenceRule(
+                AbsenceRule.MINIMUM_RUN_COUNT,
+                "no replay has shown that this run fails again; export the case of this failure")
             + formatCriteria(false, false, false, -1)
             + formatSettings(
                 "crash or hang",

@@ -143,7 +143,7 @@ class PythonScriptTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"--crashes 100, 1", "--crashes 0, 0"})
+  @CsvSource({"--crashes 100, 1", "--crashes 0, 3"})
   void failureScriptExitsWith1OnlyIfServerFails(String noise, int expectedExitCode)
       throws Exception {
     List<Step> steps = Cases.parseSteps("1 BEGIN serializable -> -CLOSED");
@@ -152,7 +152,8 @@ class PythonScriptTest {
 
     Result result = runScript(script, buildCommand(noise));
     assertThat(result.exitCode()).as(result.output()).isEqualTo(expectedExitCode);
-    assertThat(result.output()).contains("reproduced: ");
+    assertThat(result.output())
+        .contains(expectedExitCode == 1 ? "reproduced: " : "export the case of this failure");
   }
 
   @ParameterizedTest

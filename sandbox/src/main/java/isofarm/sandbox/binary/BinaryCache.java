@@ -26,8 +26,8 @@ public final class BinaryCache {
   private BinaryCache() {}
 
   /** Returns null for a file that is unreadable, is in no location, or has no valid code. */
-  public static synchronized @Nullable Binary readBinary(Path path) {
-    String fileName = String.valueOf(path.getFileName());
+  public static synchronized @Nullable Binary readBinary(Path path, Path guestPath) {
+    String fileName = String.valueOf(guestPath.getFileName());
     if (!CodeRole.canHaveLocations(fileName)) {
       return null;
     }

@@ -44,6 +44,7 @@ import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.linux.ErrnoException;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.Syscall;
+import isofarm.sandbox.preempt.Locations;
 import isofarm.sandbox.spin.Breakpoints;
 import java.util.EnumSet;
 import java.util.Set;
@@ -71,7 +72,7 @@ public final class CallDispatcher {
   private final FileChanges fileChanges;
   private final DiskCalls diskCalls;
 
-  public CallDispatcher(Machine machine, Breakpoints breakpoints) {
+  public CallDispatcher(Machine machine, Breakpoints breakpoints, Locations locations) {
     this.machine = machine;
     new DescriptorCalls(machine).registerHandlers(table);
 
@@ -85,7 +86,7 @@ public final class CallDispatcher {
     new StatusCalls(hostFiles, times, machine.inodeNumbers).registerHandlers(table);
     new WatchCalls(machine).registerHandlers(table);
     AbsentCalls.registerHandlers(table);
-    new ProcessCalls(machine, breakpoints).registerHandlers(table);
+    new ProcessCalls(machine, breakpoints, locations).registerHandlers(table);
     WaitCalls.registerHandlers(table);
     new SegmentCalls(machine).registerHandlers(table);
     new SignalCalls(machine).registerHandlers(table);

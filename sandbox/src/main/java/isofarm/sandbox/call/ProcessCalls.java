@@ -48,6 +48,7 @@ import isofarm.sandbox.linux.Errno;
 import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
 import isofarm.sandbox.linux.ProcFiles;
+import isofarm.sandbox.preempt.Locations;
 import isofarm.sandbox.spin.Breakpoints;
 import java.nio.file.Path;
 
@@ -71,9 +72,11 @@ final class ProcessCalls {
   private final Machine machine;
   private final ProcessTable processes;
   private final Breakpoints breakpoints;
+  private final Locations locations;
 
-  ProcessCalls(Machine machine, Breakpoints breakpoints) {
+  ProcessCalls(Machine machine, Breakpoints breakpoints, Locations locations) {
     this.machine = machine;
+    this.locations = locations;
     this.breakpoints = breakpoints;
     processes = machine.processes;
   }
@@ -207,6 +210,7 @@ final class ProcessCalls {
       thread.process.forgetPatches(result, thread.getArgument(1));
       InstructionTraps.patchMapping(
           thread, file, result, thread.getArgument(1), thread.getArgument(5));
+      locations.addMappedFile(file);
 
       breakpoints.updateProcess(thread.process);
       thread.process.codeVersion += thread.getIntArgument(4) >= 0 ? 1 : 0;

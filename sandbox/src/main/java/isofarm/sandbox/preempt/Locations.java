@@ -8,6 +8,8 @@ import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.ProcessTable;
 import isofarm.sandbox.jvm.JavaSite;
 import isofarm.sandbox.linux.ProcFiles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The code of an instance, to which its locations refer. */
 public final class Locations {
+  private static final String DELETED_SUFFIX = " (deleted)";
+
+  private final Map<String, Binary> createdBinariesByPath = new HashMap<>();
+
   /** The guest path of each binary. */
   private final Map<Binary, Path> pathsByBinary = new HashMap<>();
 
@@ -44,11 +50,34 @@ public final class Locations {
     this.toHostPath = toHostPath;
   }
 
+  /**
+   * Reads the code that a guest maps from {@code descriptorLink} at once if the guest has created
+   * the file, because it may delete the file before the first preemption.
+   */
+  public void addMappedFile(Path descriptorLink) {
+    Path guestPath;
+    try {
+      guestPath = Files.readSymbolicLink(descriptorLink);
+    } catch (IOException e) {
+      return; // The mapping is anonymous.
+    }
+    Binary binary =
+        Files.exists(guestPath) ? null : BinaryCache.readBinary(descriptorLink, guestPath);
+    if (binary != null) {
+      createdBinariesByPath.put(guestPath.toString().replace(DELETED_SUFFIX, ""), binary);
+    }
+  }
+
   @Nullable Binary findBinary(int hostTid, ProcFiles.Mapping mapping) {
     Binary binary =
         binariesByFileId.computeIfAbsent(
             mapping.fileId(),
-            unused -> BinaryCache.readBinary(ProcFiles.getPath(hostTid, "root" + mapping.path())));
+            unused ->
+                mapping.path().endsWith(DELETED_SUFFIX)
+                    ? createdBinariesByPath.get(mapping.path().replace(DELETED_SUFFIX, ""))
+                    : BinaryCache.readBinary(
+                        ProcFiles.getPath(hostTid, "root" + mapping.path()),
+                        Path.of(mapping.path())));
     if (binary != null) {
       binariesById.putIfAbsent(binary.id, binary);
       pathsByBinary.putIfAbsent(binary, Path.of(mapping.path()));
