@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The few statements of a history that its proof rests on: those of the cited transactions on the
@@ -45,6 +47,8 @@ final class ProofSlice {
   /** The operations before a target failure that count as cited. */
   private static final int LAST_OPERATION_COUNT = 8;
 
+  private static final Set<String> QUIET_PERIOD_ANOMALIES = Set.of("lost-commit", "partial-commit");
+
   private final Schedule history;
   private final Transactions transactions;
 
@@ -55,6 +59,9 @@ final class ProofSlice {
   private final BitSet transactionIndexes = new BitSet();
   private final List<StaleRead> staleReads = new ArrayList<>();
   private final Map<Integer, StaleRead> witnesses = new TreeMap<>();
+
+  /** The quiet period that precedes the reader of a lost write. */
+  private final @Nullable Integer quietIndex;
 
   ProofSlice(Recording finding) {
     history = finding.schedule();
@@ -81,6 +88,10 @@ final class ProofSlice {
         .proof()
         .listTransactions()
         .forEach(id -> addTransaction(transactionIndexes, id.intValue()));
+    quietIndex =
+        QUIET_PERIOD_ANOMALIES.contains(finding.failure().anomaly())
+            ? transactions.getFaults().getQuietPeriods().floorKey(citedIndexes.length())
+            : null;
   }
 
   private List<Observation> listObservations(Recording finding) {
@@ -166,6 +177,9 @@ final class ProofSlice {
     candidates.stream()
         .filter(index -> isKept(history.getStep(index), reads == Reads.OWN))
         .forEach(indexes::set);
+    if (quietIndex != null) {
+      indexes.set(quietIndex);
+    }
     // The tasks before the first transaction create indexes.
     IntStream.range(0, history.countSteps())
         .dropWhile(index -> history.getStep(index).action() instanceof Action.Seed)
