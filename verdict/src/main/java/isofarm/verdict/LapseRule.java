@@ -1,9 +1,11 @@
 package isofarm.verdict;
 
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +45,8 @@ final class LapseRule {
   }
 
   /**
-   * Returns the rule for ending a user's waiver. A rare bug often lapses although it is present,
-   * and its next sighting must not fail the night.
+   * Returns the rule for ending a user's waiver. A rare bug often lapses although it is present, or
+   * another bug masks it, and its next sighting must not fail the night.
    */
   LapseRule getStrictRule() {
     if (strictRule == null) {
@@ -137,7 +139,13 @@ final class LapseRule {
    * again, at the rate of runs with a sighting in its own campaign.
    */
   BitSet listLapsedPositions(FindingHistory history) {
-    String fingerprint = history.finding.fingerprint();
+    BitSet positions = listLapsedPositions(history, history.finding.fingerprint());
+    findPeerFingerprint(history)
+        .ifPresent(each -> positions.or(listLapsedPositions(history, each)));
+    return positions;
+  }
+
+  private BitSet listLapsedPositions(FindingHistory history, String fingerprint) {
     IntPredicate isFailing = history.failingPositions::get;
     BitSet positions =
         listLapsedPositions(
@@ -165,10 +173,45 @@ final class LapseRule {
     BitSet positions = new BitSet();
     long commitCount = 0;
     for (int position = history.originPosition + 1; position < commitCounts.length; position++) {
-      commitCount = hasFailed.test(position) ? 0 : commitCount + commitCounts[position];
+      if (hasFailed.test(position)) {
+        commitCount = 0;
+      } else if (!isStrict || !mayBeMasked(history, runCount, position)) {
+        commitCount += commitCounts[position];
+      }
       positions.set(position, commitCount >= neededCount);
     }
     return positions;
+  }
+
+  /**
+   * Fuzzing sights a finding that a retest has stored under the fingerprints of its cause. Returns
+   * the rarest.
+   */
+  private Optional<String> findPeerFingerprint(FindingHistory history) {
+    Map<String, Long> runCounts = history.origin.sightingRunCounts();
+    return runCounts.containsKey(history.finding.fingerprint())
+        ? Optional.empty()
+        : findings.listByKey(FindingIndex.formatKey(history.finding)).stream()
+            .filter(peer -> peer.originPosition == history.originPosition)
+            .map(peer -> peer.finding.fingerprint())
+            .filter(runCounts::containsKey)
+            .min(Comparator.comparing(runCounts::get));
+  }
+
+  /**
+   * Returns whether the campaign at {@code position} may have sighted another failure in place of
+   * the finding. The finding's schedule gives one there, and a fingerprint that its own campaign
+   * lacked has at least half its rate.
+   */
+  private boolean mayBeMasked(FindingHistory history, long runCount, int position) {
+    CampaignFacts later = campaigns.getCampaign(position);
+    double expectedCount =
+        (double) runCount * later.commitCount() / Math.max(1, history.origin.commitCount());
+    return history.poolEvidenceSinceFailure(position).outcome() == ReplayOutcome.OTHER_FAILURE
+        && later.sightingRunCounts().entrySet().stream()
+            .filter(each -> !history.origin.sightingRunCounts().containsKey(each.getKey()))
+            .anyMatch(
+                each -> each.getValue() >= Math.min(expectedCount, (double) later.runCount()) / 2);
   }
 
   /** Returns, by position, the commits that could have shown a bug of the campaign's search. */

@@ -125,6 +125,7 @@ final class ScenarioScript {
       farm.addSighting(campaign, reachedDefects, runCount);
       campaign.sightingCounts.put(reachedDefects.get(0).bug().fingerprint(), sightingCount);
     }
+    takeList("retest-finds").forEach(each -> farm.addSighting(campaign, parseDefects(each), 0));
     Gate gate = farm.drainCampaign(campaign, takeConditions());
     if (takeFlag("printed", true)) {
       gate.createReportedWaiver().ifPresent(farm.waivers::add);

@@ -147,8 +147,10 @@ final class SimulatedFarm {
   }
 
   Finding addSighting(Campaign campaign, List<Defect> reachedDefects, long runCount) {
-    campaign.sightingRunCounts.merge(
-        reachedDefects.get(0).bug().fingerprint(), runCount, Long::sum);
+    if (runCount > 0) {
+      campaign.sightingRunCounts.merge(
+          reachedDefects.get(0).bug().fingerprint(), runCount, Long::sum);
+    }
     return addFinding(campaign, reachedDefects);
   }
 
