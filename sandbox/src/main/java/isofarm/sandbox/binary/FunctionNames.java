@@ -1,7 +1,10 @@
 package isofarm.sandbox.binary;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -15,13 +18,21 @@ final class FunctionNames {
   private static final Pattern MANGLED_PREFIX = Pattern.compile("_ZZ?N?[rVKRO]*(S[tasiod])?L?");
   private static final Pattern LENGTH = Pattern.compile("L?([1-9]\\d{0,3})");
 
+  /** The last scope of a name in Rust's legacy mangling. */
+  private static final Pattern RUST_HASH = Pattern.compile("::h[0-9a-f]{16}");
+
+  private static final Pattern RUST_ESCAPE =
+      Pattern.compile("(?:(?<=^|::)_)?\\$(?:u(\\p{XDigit}{2,4})|(SP|BP|RF|LT|GT|LP|RP|C))\\$");
+  private static final Map<String, String> RUST_CHARACTERS =
+      Map.of("SP", "@", "BP", "*", "RF", "&", "LT", "<", "GT", ">", "LP", "(", "RP", ")", "C", ",");
+
   private FunctionNames() {}
 
   /** Removes the return type, template arguments, parameters and the compiler's suffixes. */
   static String simplifyName(String name) {
     String text =
         SUFFIX
-            .matcher(name.startsWith("_Z") ? demangleScopes(name) : name)
+            .matcher(decodeRustEscapes(name.startsWith("_Z") ? demangleScopes(name) : name))
             .replaceAll("")
             .replace("(anonymous namespace)::", "")
             .replace("_GLOBAL__N_1::", "");
@@ -46,6 +57,21 @@ final class FunctionNames {
     }
     String words = result.toString().replaceAll("( const| volatile| &&?)+(?=::|$)", "").strip();
     return words.substring(words.lastIndexOf(' ') + 1).replace('\t', ' ').replace("::::", "::");
+  }
+
+  /** LLVM's addr2line and {@link #demangleScopes} leave the escapes that GNU's decodes. */
+  private static String decodeRustEscapes(String name) {
+    if (!RUST_HASH.matcher(name).find()) {
+      return name;
+    }
+    return RUST_ESCAPE
+        .matcher(name.replace("..", "::"))
+        .replaceAll(
+            escape ->
+                Matcher.quoteReplacement(
+                    escape.group(1) == null
+                        ? requireNonNull(RUST_CHARACTERS.get(escape.group(2)))
+                        : Character.toString(Integer.parseInt(escape.group(1), 16))));
   }
 
   /** Serves where no demangler is installed. It ends at the first template argument or operator. */
