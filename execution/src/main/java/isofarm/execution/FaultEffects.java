@@ -70,7 +70,14 @@ final class FaultEffects {
     Step step = stepsByIndex.getOrDefault(stepIndex, new Step(0, kill, Reply.OK, 0));
     if (step.effects().stream().noneMatch(effect -> effect.startsWith("occurred "))) {
       List<String> effects = new ArrayList<>(step.effects());
-      effects.add(0, "occurred after the node's output " + kill.afterOutputCount());
+      String call =
+          switch (kill.countedOutput()) {
+            case ANY -> "after the node's output ";
+            case SYNC -> "during the node's sync ";
+            case RENAME -> "after the node's rename ";
+            case DELETION -> "after the node's deletion ";
+          };
+      effects.add(0, "occurred " + call + kill.afterOutputCount());
       stepsByIndex.put(stepIndex, step.withEffects(List.copyOf(effects)));
     }
   }
