@@ -37,7 +37,7 @@ fuzzing) showed that costs differ by a factor of 1,000, and that a started job c
 | The drain waits for one retry of every reduction that missed | Retries took 20 to 60 s each, and used up the budget for samples | It waits for three, and one for each key without a cause, in a class of their own |
 | Replays may revoke optional jobs in a drain | Label jobs were started and revoked dozens of times | Replays revoke nothing, and optional jobs get a quarter of a drain's slots |
 | Every budget starts with 20 s of credit | Retests took all of a 5 s night, which then issued no seed | Budgets are bounded by the duration, and retests leave slots to seeds |
-| The drain waits for every first reduction | On a locking engine one sample ran for 243 s, and another past the drain limit | It stops waiting for a further sample after 50 times the mean, and at least 60 s |
+| The drain waits for every first reduction | On a locking engine one sample ran for 243 s, and another past the drain limit | It stopped waiting for a further sample after 50 times the mean, and at least 60 s. That [broke P5, and was removed](bug-drain-leaves-straggler.md) |
 | Admission ranks by novelty above a pressure of 0.25 | A flood of one bug stored 99 findings in 30 s, and 12 in the next 90 s | 0.5 |
 
 The first five changes were measured together, once, and other modules changed between the runs, so no gain can be given

@@ -232,8 +232,6 @@ final class CampaignRules {
   private static void endCampaign(
       FarmState state, CampaignRecord campaign, CampaignState endState) {
     for (Lease lease : state.listLeases(campaign)) {
-      campaign.getJob(lease.getTask().getJobId()).interruptedMillis =
-          state.getNow() - lease.startMillis;
       LeaseRules.revokeLease(state, lease, null);
     }
     if (campaign.state == CampaignState.FUZZING) {

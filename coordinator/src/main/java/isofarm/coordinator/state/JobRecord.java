@@ -1,5 +1,6 @@
 package isofarm.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import isofarm.history.finding.ReplayCounts;
 import java.util.NavigableSet;
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The leases and the earlier attempts of one job. */
 @Stored
+@JsonIgnoreProperties("interrupted_millis") // Stored by formats 2 to 5.
 final class JobRecord {
   /** The current leases. There are several while a holder is silent. */
   final NavigableSet<Long> taskIds = new TreeSet<>();
@@ -41,9 +43,6 @@ final class JobRecord {
 
   /** The fresh replays of the last such attempt; null if they are unknown. */
   @Nullable ReplayCounts lastMissReplays;
-
-  /** The age of the lease that the campaign's end revoked, or 0. */
-  long interruptedMillis;
 
   /**
    * The longest time for which a lost run of a seed is known to have run, within its time limit. 0

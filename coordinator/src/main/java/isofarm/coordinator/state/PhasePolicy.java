@@ -29,11 +29,6 @@ final class PhasePolicy {
    */
   private static final long MIN_RESUMED_FUZZ_MILLIS = 30_000;
 
-  /** A crash or a history with hundreds of necessary commits takes up to 50 times the mean. */
-  private static final int STRAGGLER_FACTOR = 50;
-
-  private static final long MIN_STRAGGLER_MILLIS = 60_000;
-
   private static final long MIN_LABEL_TIMEOUT_MILLIS = 20_000;
 
   private PhasePolicy() {}
@@ -80,7 +75,7 @@ final class PhasePolicy {
   /** Returns whether a drain of {@code campaign} has a seed or another job to wait for. */
   static boolean hasRequiredWork(FarmState state, CampaignRecord campaign) {
     return WorkPolicy.hasUnfinishedSeeds(campaign)
-        || streamRequiredJobs(state, campaign).anyMatch(job -> !isStraggler(state, campaign, job));
+        || streamRequiredJobs(state, campaign).findAny().isPresent();
   }
 
   /**
@@ -108,27 +103,6 @@ final class PhasePolicy {
   private static boolean wasAttempted(Job job, JobRecord attempts) {
     return attempts.missCount > 0
         || (LeaseRules.isShrinkTask(job.task()) && Backlog.hasFailed(attempts));
-  }
-
-  /** Returns whether a further sample of a key with a cause has run far longer than is usual. */
-  private static boolean isStraggler(FarmState state, CampaignRecord campaign, Job job) {
-    boolean isFurtherSample =
-        job.task() instanceof Task.Reduce reduce
-            && reduce.missCount() == 0
-            && job.urgency() == Urgency.REQUIRED;
-    if (!isFurtherSample || campaign.resumed) {
-      return false;
-    }
-    long meanMillis =
-        campaign.sightings.reduceMillis.values().stream().mapToLong(millis -> millis).sum()
-            / campaign.findingIds.size();
-    JobRecord attempts = campaign.getJob(job.getId());
-    long runMillis =
-        attempts.taskIds.stream()
-            .mapToLong(taskId -> state.getNow() - state.getLease(taskId).startMillis)
-            .min()
-            .orElse(attempts.interruptedMillis);
-    return runMillis > Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_FACTOR * meanMillis);
   }
 
   /**

@@ -621,18 +621,15 @@ class SchedulingTest {
   }
 
   @Test
-  void drainStopsWaitingForAFurtherSampleThatTakesFarTooLong() {
+  void drainWaitsForAFurtherSampleThatTakesFarLongerThanTheOthers() {
     farm.labelFinding(campaignId, farm.publishCase(campaignId, "key", "g"));
     farm.advanceSeconds(599, "a");
     farm.addFinding(campaignId, "key");
     farm.leaseTask("a");
 
-    farm.advanceSeconds(60, "a");
+    farm.advanceSeconds(600, "a");
+
     assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.DRAINING);
-    for (int second = 0; second < 3; second++) {
-      farm.advanceSeconds(1, "a");
-      assertThat(farm.getSummary(campaignId).state()).isEqualTo(CampaignState.FINISHED);
-    }
     assertThat(farm.getSummary(campaignId).unfinishedTaskCount()).isEqualTo(1);
   }
 
