@@ -14,5 +14,5 @@
   at its position fails too, or if it has dropped nothing but its own call. Without a crash, all kinds of damage are then compared, because the first alone matched the first pair again.
 - **Rejected.** Requiring a kill at the same position to fail would separate 12 of the 18 stored cases of `disk-5`, which lose the renaming at which they fall. Requiring each case to fail at the other's own point does not help, since it does.
 - **Cost.** The three pairs now differ. On 51 model-labelled cases of a night with 10 bugs, 185 of 248 true pairs match, as before, in the same 16 groups. On a build with two kill bugs in one flush, the power loss of `disk-5` has a group of its own.
-- **Left** (`adjacent-bugs-match`). Two windows that touch are one range. A raced case has no point, and a kill at a write has no deletion or renaming, so those still get every position at which their schedule fails.
+- **Left** (`adjacent-bugs-match`). Two windows that touch are one range. A raced case has no point, and a kill at a write has no deletion or renaming, so those got every position at which their schedule fails, until [a later fix](bug-adjacent-bugs-match.md).
 - **Tests.** `CaseExchangeTest.distantWindowsThatNeedTheSameStepsAreTwoBugs`, `killsAfterDifferentCallsOfOneFlushAreTwoBugs` and `powerLossWithinAFlushEqualsAKillOnlyIfItDropsItsOwnCall`.

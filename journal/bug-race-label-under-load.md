@@ -21,6 +21,7 @@ A block that cannot be converted still gets the count and the label that its wor
 | Make the late statement the outer one | 2 and 4 failures in 4,000 repetitions, with one and two inner statements, against 2 in 8,400 before. A count measured under load would still be too low. |
 | Exchange the first two racing statements | 0 in 8,000. |
 | Give no label to a hit with a late inner statement | Not built. A thread that is suspended after its reply, and holds a mutex, gives the same recording on any machine. |
+| Give no label only if the outer statement had answered in time | Measured on the stored case at a load average of 120, and not built. In 9 of the 14 failing repetitions the outer statement was late too, and each of three replays had such a one, so the label would have stayed. |
 
 `SandboxConversionTest.blockThatFailsOnlyOnALoadedHostGetsNoReliableLabel` is expected to fail.
 

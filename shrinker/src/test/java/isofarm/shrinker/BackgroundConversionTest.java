@@ -343,7 +343,11 @@ class BackgroundConversionTest {
     shrinker.setWaivedBuilds(
         List.of(createReplayer(isSuspendedAt(3).or(hasOwnSeed().and(steps -> failsThere)))));
 
-    assertThat(shrinker.reduceFinding(recordSeededFinding(), 1).isPresent()).isEqualTo(failsThere);
+    assertThat(
+            shrinker
+                .reduceFinding(recordSeededFinding(), 1)
+                .map(reduced -> listLocations(reduced.counterexample().steps())))
+        .isEqualTo(failsThere ? Optional.of(List.of(formatLocation(3))) : Optional.empty());
   }
 
   @ParameterizedTest

@@ -20,6 +20,9 @@ final class FaultForms {
 
   private static final int MAX_OUTPUT_COUNT = 2;
 
+  /** Covers the writes and syncs of a flush and of the compaction that follows it. */
+  private static final int MAX_ANY_OUTPUT_COUNT = 32;
+
   /** Lets the work finish that a kill at the end of a sleep has interrupted. */
   private static final int SETTLE_MILLIS = 50;
 
@@ -88,6 +91,14 @@ final class FaultForms {
             output ->
                 IntStream.rangeClosed(1, MAX_OUTPUT_COUNT)
                     .mapToObj(count -> moveKill(schedule, output, count)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** Returns the schedules whose last kill falls after each output of its sleep, in their order. */
+  static List<Schedule> listKillsAtAnyOutput(Schedule schedule) {
+    return IntStream.rangeClosed(1, MAX_ANY_OUTPUT_COUNT)
+        .mapToObj(count -> moveKill(schedule, Kill.Output.ANY, count))
         .flatMap(Optional::stream)
         .toList();
   }

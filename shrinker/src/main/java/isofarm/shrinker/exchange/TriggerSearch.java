@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the {@link Trigger} of a case, with the weakest fault that {@code target} allows. */
@@ -103,9 +104,23 @@ record TriggerSearch(CaseReplayer replayer, TargetSpec target) {
                 kill -> ownOutput.isEmpty() || FaultForms.findCountedOutput(kill).equals(ownOutput))
             .toList();
     return kills.stream().map(FaultForms::findCountedOutput).distinct().count() == 1
+            && (ownOutput.isPresent() || !hasSeveralKillWindows(serial))
         ? Optional.of(
             kills.stream().map(FaultForms::describeKill).collect(Collectors.joining(" or ")))
         : Optional.empty();
+  }
+
+  /**
+   * Returns whether kills fail in several separate ranges of the sleep's outputs. A fault at
+   * another call than a deletion or renaming can then belong to a range without one.
+   */
+  private boolean hasSeveralKillWindows(Schedule serial) throws InterruptedException {
+    List<Run> runs = replayer.runSchedules(FaultForms.listKillsAtAnyOutput(serial));
+    return IntStream.range(0, runs.size())
+            .filter(
+                index -> runs.get(index).fails() && (index == 0 || !runs.get(index - 1).fails()))
+            .count()
+        > 1;
   }
 
   /** Every missing sync of a commit lets a power loss drop a write of the log. */

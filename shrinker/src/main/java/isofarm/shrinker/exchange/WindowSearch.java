@@ -48,11 +48,12 @@ record WindowSearch(CaseReplayer replayer) {
                 Comparator.comparingInt(Window::countWaiters)
                     .thenComparingInt(each -> -each.listFailingPoints().size()));
     if (direct.isPresent()) {
-      return List.of(
-          WindowSplit.selectOwnRange(
+      return WindowSplit.selectOwnRange(
               direct.get(),
               surveys.get(forms.indexOf(direct.get().form())),
-              schedule.hasAction(Action.DiskHold.class::isInstance)));
+              schedule.hasAction(Action.DiskHold.class::isInstance))
+          .stream()
+          .toList();
     }
     return sampleOwnForms(
         schedule, points -> streamMajorPoints(points).limit(NEIGHBOR_COUNT).toList());

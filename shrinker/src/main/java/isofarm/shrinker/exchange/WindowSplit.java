@@ -22,11 +22,12 @@ final class WindowSplit {
 
   /**
    * Returns {@code window} without the failures outside the ranges of the case's own suspension or
-   * held disk call. A case without either, such as a raced one, keeps all.
+   * held disk call. Returns nothing if a case without a point of its own, such as a raced one, is
+   * left with several ranges, since it can have failed in any of them.
    *
    * @param points all points of the statement, in the order in which it first reaches them
    */
-  static Window selectOwnRange(Window window, List<Preempt> points, boolean hasDiskHold) {
+  static Optional<Window> selectOwnRange(Window window, List<Preempt> points, boolean hasDiskHold) {
     List<Set<String>> ranges = listRanges(window, points);
     List<Preempt> failing = window.listFailingPoints();
     Set<String> ownLocations =
@@ -37,13 +38,17 @@ final class WindowSplit {
                 .map(Preempt::location)
                 .collect(Collectors.toSet());
     Predicate<Set<String>> isOwn = range -> range.stream().anyMatch(ownLocations::contains);
-    return ranges.stream().noneMatch(isOwn)
-        ? window
-        : window.excludeLocations(
+    List<Set<String>> ownRanges =
+        ranges.stream().anyMatch(isOwn) ? ranges.stream().filter(isOwn).toList() : ranges;
+    if (ownRanges.size() > 1 && !window.form().hasOwnPoint()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        window.excludeLocations(
             ranges.stream()
-                .filter(isOwn.negate())
+                .filter(range -> !ownRanges.contains(range))
                 .flatMap(Set::stream)
-                .collect(Collectors.toSet()));
+                .collect(Collectors.toSet())));
   }
 
   /**

@@ -9,12 +9,14 @@
  *       a disk call, or waits for a thread that is. Each of those is replaced by a suspension of
  *       the statement itself, at each of its points. The points that give the case's own proof are
  *       its <em>window</em>. If they form distant ranges, only that of the case's own suspension or
- *       held call counts. This needs no stored location, so it also works on another build. A
- *       background thread, or one of several needed suspensions, keeps only its own point.
+ *       held call counts, and a case that has neither gets no window. This needs no stored
+ *       location, so it also works on another build. A background thread, or one of several needed
+ *       suspensions, keeps only its own point.
  *   <li>A <em>damage</em>: the deletions and renamings after which a kill gives the failure, or the
  *       kind of change and of file that a disk fault has lost, with the message of a crash. A case
  *       gets those calls only if its own fault is a kill, or a power loss that drops nothing but
- *       its own call. If both kinds of call fail, it gets only the kind of its own kill.
+ *       its own call. If both kinds of call fail, it gets only the kind of its own kill. A fault at
+ *       another call gets them only if kills fail in a single range of its sleep's outputs.
  *   <li>Neither. Such cases are never merged.
  * </ul>
  *

@@ -68,6 +68,13 @@ class CaseExchangeTest {
   }
 
   @Test
+  @ExpectedToFail(value = "adjacent-bugs-match", withExceptions = AssertionError.class)
+  void touchingWindowsThatNeedTheSameStepsAreTwoBugs() throws Exception {
+    Predicate<List<Step>> bugs = createRace(4, 6, IS_WRITE).or(createRace(7, 9, IS_WRITE));
+    assertOutcome(bugs, createRaceCase(4, WRITER), createRaceCase(9, WRITER), DIFFERENT);
+  }
+
+  @Test
   void shortGapDoesNotSplitAWindow() throws Exception {
     Predicate<List<Step>> bug = createRace(4, 7, IS_WRITE).or(createRace(12, 15, IS_WRITE));
     assertOutcome(bug, createRaceCase(4, WRITER), createRaceCase(14, WRITER), SAME_BUG);
@@ -309,16 +316,20 @@ class CaseExchangeTest {
         .isEqualTo(expected);
   }
 
-  @Test
-  @ExpectedToFail(value = "adjacent-bugs-match", withExceptions = AssertionError.class)
-  void killAfterAWriteIsNotTheBugOfAKillAfterADeletion() throws Exception {
+  /** The deletion is the sleep's output 3, and a kill fails after it until output 5 is made. */
+  @ParameterizedTest
+  @CsvSource({"1, DIFFERENT", "4, SAME_BUG"})
+  void killAtAWriteHasTheBugOfADeletionOnlyWithinItsWindow(int outputCount, Outcome expected)
+      throws Exception {
     Kill afterDeletion = new Kill(1).withOutputCount(Kill.Output.DELETION, 1);
-    Kill afterFirstWrite = new Kill(1, false, 1);
+    Kill afterWrite = new Kill(1, false, outputCount);
+    List<Kill> failing =
+        List.of(afterDeletion, new Kill(1, false, 3), new Kill(1, false, 4), afterWrite);
     assertOutcome(
-        hasAction(Set.of(afterDeletion, afterFirstWrite)::contains),
+        hasAction(failing::contains),
         createKillCase(WRITER, afterDeletion),
-        createKillCase(WRITER, afterFirstWrite),
-        DIFFERENT);
+        createKillCase(WRITER, afterWrite),
+        expected);
   }
 
   @Test
@@ -336,12 +347,18 @@ class CaseExchangeTest {
     Predicate<Step> isFirstCommit = step -> step.session() == 2 && step.hasVerb(Verb.COMMIT);
     Predicate<List<Step>> bug =
         createRace(4, 9, isFirstCommit).or(steps -> steps.stream().anyMatch(Step::raced));
-    List<Step> commits =
-        List.of(
-            new Step(2, Request.COMMIT, Reply.OK, 1, true, null),
-            new Step(1, Request.COMMIT, Reply.OK, 0));
-    Case raced = createCase(join(parseScript("1 PUT x 1; 2 PUT x 2"), commits));
-    assertOutcome(bug, raced, createRaceCase(5, WRITER), SAME_BUG);
+    assertOutcome(bug, createRacedCase(), createRaceCase(5, WRITER), SAME_BUG);
+  }
+
+  @Test
+  void racedCaseThatFailsInTwoWindowsHasTheBugOfNeither() throws Exception {
+    Predicate<Step> isFirstCommit = step -> step.session() == 2 && step.hasVerb(Verb.COMMIT);
+    Predicate<List<Step>> bugs =
+        createRace(2, 5, isFirstCommit)
+            .or(createRace(13, 17, isFirstCommit))
+            .or(steps -> steps.stream().anyMatch(Step::raced));
+    assertOutcome(bugs, createRacedCase(), createRaceCase(3, WRITER), UNDECIDED);
+    assertOutcome(bugs, createRacedCase(), createRaceCase(14, WRITER), UNDECIDED);
   }
 
   @Test
@@ -414,6 +431,14 @@ class CaseExchangeTest {
     Step commit = new Step(1, Request.COMMIT, Reply.OK, overlapped.size());
     return createCase(
         join(join(parseScript("1 PUT x 1"), List.of(commit)), join(overlapped, later)));
+  }
+
+  private static Case createRacedCase() {
+    List<Step> commits =
+        List.of(
+            new Step(2, Request.COMMIT, Reply.OK, 1, true, null),
+            new Step(1, Request.COMMIT, Reply.OK, 0));
+    return createCase(join(parseScript("1 PUT x 1; 2 PUT x 2"), commits));
   }
 
   private static Case createTaskCase(List<Step> inner) {
