@@ -36,11 +36,6 @@ final class ResultRules {
       recordAttempt(state, lease, report.outcome(), plain);
       CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
       campaign.setupFailures.remove(report.workerId());
-      if (lease.getTask() instanceof Task.Reduce reduce) {
-        String key = state.getFinding(reduce.findingId()).upload.fingerprint().key();
-        campaign.sightings.reduceMillis.merge(
-            key, (state.getNow() - lease.startMillis) * lease.grant.coreCount(), Long::sum);
-      }
     }
     if (lease.getTask() instanceof Task.FindingTask task) {
       state.invalidateGates(state.getCampaign(task.campaignId()));

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * behind a stored finding of its key, or else lost.
  */
 @Stored
-@JsonIgnoreProperties("sample_counts") // Stored by formats 2 and 3.
+@JsonIgnoreProperties({"sample_counts", "reduce_millis"}) // Stored by formats 2 to 5.
 final class SightingLedger {
 
   /** The sightings of the recorded seeds. A key that has only been offered has a count of 0. */
@@ -41,9 +41,6 @@ final class SightingLedger {
 
   /** The sightings that workers have examined by replay. */
   long replayedCount;
-
-  /** The core time of the reduce tasks that ran to their end. */
-  final NavigableMap<String, Long> reduceMillis = new TreeMap<>();
 
   void addSightings(String key, long count) {
     counts.merge(key, count, Long::sum);
@@ -81,7 +78,6 @@ final class SightingLedger {
     counts.keySet().retainAll(keys);
     storedCounts.keySet().retainAll(keys);
     countsAtDeletion.keySet().retainAll(keys);
-    reduceMillis.clear();
   }
 
   void retainRunCounts(Set<String> keys) {
