@@ -9,3 +9,5 @@
 - **Fix.** The rule is deleted, with the two stored figures that only it read. Older snapshots still open.
 - **Cost.** A slow reduction can hold the drain until `drain_timeout`, as any second attempt already could. The rule had ended none of 42 stored reports of campaigns on 8 cores.
 - **Test.** `SchedulingTest.drainWaitsForAFurtherSampleThatTakesFarLongerThanTheOthers`, which replaces the test of the rule.
+- **Drain.** Two alternating pairs of 20 s campaigns with the night's 14 bugs took 64 and 88 s before, and 55 and 81 s with this change, the partial hit of the conversion and the new kill experiment.
+  They ran on four cores at a load average of 120, and had 6 to 10 findings, so they show only that no large cost was added.
