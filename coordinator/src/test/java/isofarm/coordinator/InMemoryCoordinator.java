@@ -54,7 +54,7 @@ public final class InMemoryCoordinator implements WorkerApi, TimeSource {
   public static final Instant START = Instant.parse("2027-01-01T00:00:00Z");
 
   private final StateMachine machine = new StateMachine();
-  private final InMemoryReplica replica;
+  final InMemoryReplica replica;
   private volatile Services services;
   private volatile long nanos;
   private volatile Duration wallClockSkew = Duration.ZERO;

@@ -2,6 +2,7 @@ package isofarm.coordinator;
 
 import isofarm.api.ApiException;
 import isofarm.api.status.Member;
+import isofarm.base.DurableFiles;
 import isofarm.coordinator.setup.ClusterConfig;
 import isofarm.replication.Application;
 import isofarm.replication.BlobHash;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A replica that always leads and applies each command at once. Only its blobs are files. */
 final class InMemoryReplica implements Replica {
@@ -29,6 +31,7 @@ final class InMemoryReplica implements Replica {
 
   private final Application application;
   private final Path blobDirectory;
+  final List<Set<BlobHash>> retainedSets = new CopyOnWriteArrayList<>();
 
   InMemoryReplica(Application application, Path blobDirectory) {
     this.application = application;
@@ -78,7 +81,19 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public Closeable retainBlobs(Set<BlobHash> hashes) {
-    return () -> {};
+    retainedSets.add(hashes);
+    return () -> retainedSets.remove(hashes);
+  }
+
+  /** Deletes what a real replica deletes once every pin has expired. */
+  void collectGarbage(Set<BlobHash> referenced) throws IOException {
+    for (Path file : DurableFiles.listDirectory(blobDirectory)) {
+      BlobHash hash = new BlobHash(file.getFileName().toString());
+      if (!referenced.contains(hash)
+          && retainedSets.stream().noneMatch(hashes -> hashes.contains(hash))) {
+        Files.delete(file);
+      }
+    }
   }
 
   @Override

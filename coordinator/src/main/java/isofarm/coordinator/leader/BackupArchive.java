@@ -136,21 +136,38 @@ public final class BackupArchive {
       ReplicatedState state, ZipInputStream archive, @Nullable String restoreId)
       throws IOException {
     List<String> hashes = new ArrayList<>();
-    boolean hasEntry = true;
-    while (hasEntry) {
-      ZipEntry entry = archive.getNextEntry();
-      hasEntry = entry != null;
-      if (entry != null && entry.getName().equals(MISSING_BLOBS_ENTRY)) {
-        restoreMissingBlobs(state, readMissingHashes(archive), restoreId);
-      } else if (hasEntry) {
-        hashes.add(state.getReplica().stageBlob(archive).hex());
+    // The pin of a staged blob can expire while the rest of its part is uploaded.
+    List<Closeable> retentions = new ArrayList<>();
+    try {
+      boolean hasEntry = true;
+      while (hasEntry) {
+        ZipEntry entry = archive.getNextEntry();
+        hasEntry = entry != null;
+        if (entry != null && entry.getName().equals(MISSING_BLOBS_ENTRY)) {
+          restoreMissingBlobs(state, readMissingHashes(archive), restoreId);
+        } else if (hasEntry) {
+          BlobHash hash = state.getReplica().stageBlob(archive);
+          retentions.add(state.getReplica().retainBlobs(Set.of(hash)));
+          hashes.add(hash.hex());
+        }
+        if (!hasEntry || hashes.size() == BLOBS_PER_PART) {
+          submitPart(
+              state,
+              new Command.RestorePart(0, new byte[0], List.copyOf(hashes), false, restoreId));
+          hashes.clear();
+          releaseBlobs(retentions);
+        }
       }
-      if (!hasEntry || hashes.size() == BLOBS_PER_PART) {
-        submitPart(
-            state, new Command.RestorePart(0, new byte[0], List.copyOf(hashes), false, restoreId));
-        hashes.clear();
-      }
+    } finally {
+      releaseBlobs(retentions);
     }
+  }
+
+  private static void releaseBlobs(List<Closeable> retentions) throws IOException {
+    for (Closeable retention : retentions) {
+      retention.close();
+    }
+    retentions.clear();
   }
 
   /** The restored state references these blobs without having them, as the source did. */
