@@ -32,6 +32,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [deadline-clock](deadline-clock.md): Whose clock decides a deadline
 - [delayed-fault-effects](delayed-fault-effects.md): A node can react to a fault after its end
 - [drain](drain.md): The drain
+- [dropped-promises](dropped-promises.md): Promises that the manual had dropped or contradicted
 - [evidence-floor](evidence-floor.md): A pass counts operations, and not only time
 - [evidence-in-the-coordinator](evidence-in-the-coordinator.md): The coordinator's side of the gate
 - [evidence-of-absence](evidence-of-absence.md): Evidence of absence
@@ -148,6 +149,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [target-failures](target-failures.md): Telling a target's failure from its set-up
 - [target-interfaces](target-interfaces.md): The interfaces between the executor and an instance
 - [target-limits](target-limits.md): Limits of a correct target
+- [test-review](test-review.md): A second review of changed tests
 - [test-stability](test-stability.md): Tests that failed by chance
 - [test-tiers](test-tiers.md): Test tiers and the parallel runner
 - [tested-build](tested-build.md): A worker tests the stored build

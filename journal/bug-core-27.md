@@ -12,4 +12,5 @@
   and `campaignThatFailedForDisconnectedWorkersReportsTheirLateFindings`.
 - **Later:** [work-floor.md](work-floor.md) replaced this fix with a stricter rule. A pass now rests only on seeds that have a result. What remains is a finding of a seed that a disconnected
   worker drew itself. The argument above applies to it, and without such seeds it would not exist at all, so the verdict is never worse for them.
-  It has no test that is expected to fail, because no correct program could pass one.
+  `LostWorkersTest.campaignDoesNotPassWhileADisconnectedWorkerHoldsAFinding` shows it, and is expected to fail: a program that passed it would fail every night that loses a worker.
+  `findingOfAReconnectedWorkerRejectsABuildThatHadPassed` shows that the finding counts once it arrives.

@@ -29,3 +29,15 @@ The few entries of an election can hide a loss of as many, and workers that all 
 
 **Tests.** `CoordinatorClusterTest.workerRevealsTheOldDiskOfASingleReplica`, `RecoveryTest.singleReplicaDetectsACorruptLastEntry` and `diskFromBeforeTheGroupGrewDoesNotOpenAlone`,
 `RecoveryGateTest.bypassedMemberIsPolledUntilItReplies`.
+
+**Against a minority of faults.** P1 covers faults of a minority of the replicas. Each remaining loss has a run without a loss that the deciding replicas cannot tell from it, and in which they must serve.
+
+| Loss | Faulty replicas | The run that looks the same |
+| --- | --- | --- |
+| Old disk of a single replica | 1 of 1, a majority | A stop at the time of the copy |
+| Memory snapshot, while the other holder of the finding is unreachable | 2 of 3, a majority | A pause, while that holder is down |
+| Outdated stop record after a forced start | 2 of 3, after `--accept-data-loss` | A clean restart, while the third is down |
+| Disk and configuration from before a growth ([record-14](bug-record-14.md)) | 1 of 3, **a minority** | The first start of the single replica |
+
+The last one loses only what that replica acknowledges alone, and nothing that the three had acknowledged. A memory snapshot needs only one fault if it is of the leader, and is resumed with its old disk before the followers' election
+timeout: the leader then writes other entries under the same term and index. That follows from Raft's log matching, and was not run. The leader's memory is its only record of what it has sent, so the manual forbids such snapshots.

@@ -13,3 +13,6 @@
 - **Test:** `SubmitIT.replayAsksBeforeItStartsACommandOfTheSubmitToken`. `SubmitTokenTest` covers what the API refuses.
   `SubmitIT.targetOfTheSubmitTokenCannotReadTheWorkerToken` shows the leak, and is expected to fail.
 - **Cost:** None.
+- **Later:** This is no fault of a replica, but a hostile user, so no minority bounds it. The argument above omits Landlock, which needs neither root nor a namespace. It could deny the token file and the worker's memory
+  on Linux 5.13, and signals on 6.12. It was not built. It would need the sandbox's supervisor to obey the same rules, and older or restricted kernels would stay open. It would also not separate campaigns:
+  any campaign may name any variable of the worker in `{secret:NAME}`, and native targets share the loopback interface. So the leak can be narrowed on some machines, but not closed on all that isofarm supports.

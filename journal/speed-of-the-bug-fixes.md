@@ -88,7 +88,7 @@ Scheduling from an outdated gate was not tried, because it could lease a finishe
 ### The list of campaigns
 
 `describeBuild` searched all campaigns for each campaign with a secret, and now uses an index. **That was not the main cost.** With 2,400 cancelled campaigns of one name and distinct builds, the first list took 29.7 s before and 26.4 s after, in one run each on an overloaded machine.
-Other runs did not finish in 100 s. A thread dump shows the cause, which is still open: `unfinished_task_count` evaluates the gate of each campaign that is not yet archived, under the lock of the state.
+Other runs did not finish in 100 s. A thread dump showed the cause: `unfinished_task_count` evaluated the gate of each campaign that is not yet archived, under the lock of the state. See [the fix](bug-slow-campaign-list.md).
 
 ## Other costs of the fixes after a283c2e9
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.report.CampaignSummary;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each gate reads all campaigns of its name, so one for each queued campaign is quadratic. */
 class UnstartedCampaignTest {
@@ -31,6 +33,23 @@ class UnstartedCampaignTest {
         .containsExactly(0, 1);
     boolean hasBacklog =
         farm.machine.readState(view -> view.state.getCampaign(queuedId).backlog != null);
+    assertThat(hasBacklog).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "slow-campaign-list", withExceptions = AssertionError.class)
+  void listDerivesNoJobsForACampaignThatWasCancelledAfterItsStart() {
+    NightDriver nights = new NightDriver();
+    nights.startNight(null);
+    nights.farm.cancelCampaign("c1");
+
+    boolean hasBacklog =
+        nights.farm.machine.readState(
+            view -> {
+              var unused = view.getReports().listCampaigns();
+              return view.state.getCampaign("c1").backlog != null;
+            });
+
     assertThat(hasBacklog).isFalse();
   }
 }
