@@ -60,7 +60,7 @@ Each campaign now counts its native runs, and those with a sighting by fingerpri
 | The native runs of the finding's campaign sight its fingerprint over ten times as often as those of the waived build, per run and per commit, and equal rates have a probability below 1e-5. That takes about 22 runs against one. | Exit code 3, since the load of a machine also changes that rate. |
 | A named baseline needs a converted finding too, if a campaign of the name still has its native counts. | Exit code 3. |
 
-The rules look at every finding of the cause, because a converted finding is usually a duplicate, which no later campaign retests. That showed a third defect: archiving dropped such a duplicate of an *accepted* campaign,
+The rules look at every finding of the cause, because a converted finding is usually a duplicate, which no later campaign retests. That showed a third defect: archiving dropped such a duplicate of an *accepted* campaign whose bugs an earlier verdict had reported,
 so that after three nights every converted finding gave exit code 3. The latest one of each waived build now stays.
 
 | option | why not |
@@ -68,6 +68,10 @@ so that after three nights every converted finding gave exit code 3. The latest 
 | Use the existing counts of runs with a sighting. | They include the sandboxed runs, which sight the waived race every night. Nothing would lapse, and they would dilute the rate. |
 | Let native sightings of the fingerprint on the waived build replace its converted finding. | That is coverage by a fingerprint. The counts only ever withdraw a coverage. |
 | Exit code 3 for every converted finding under a named baseline. | That was the first version, above. |
+
+**On the real programs,** the missing comparison of rates was not shown to pass a build. A small C++ server stalled its collector in one of 150 native collections on the muted build, and in one of 6 on the next.
+After ten minutes on two busy cores, 93 runs had 45 sightings. Their converted findings were covered, and five others were unreduced, which gives exit code 3 by itself. The new rule had not fired either:
+the race has three types of anomaly, and each is compared alone. So that rule catches only large increases in long campaigns, and only its tests show it.
 
 **Cost.** Format 6 gains two fields of a campaign. A muted race that the muted campaign's native runs missed now gives exit code 3 for up to three nights instead of one, unless it is muted again. An evaluation of the gate reads the peers of each cause once for each waiver; I did not measure that.
 

@@ -15,5 +15,6 @@ For the end of a waiver, a campaign's fuzzing now does not count if the case fai
 **The slow lapse.** The retest of the muted case stored the crash under the fingerprint `retest crash`, which no run sights. That finding counted as seen by one run, and needed three nights.
 It now also lapses at the rate of the rarest fingerprint that its cause had in that campaign.
 
+- **Result.** Both scripts pass, in one run each.
 - **Cost.** A build that fixes a muted bug and adds a frequent one to its cases no longer ends the muting. The first build whose retest passes does.
 - **Test:** `MaskingNightTest`.

@@ -195,6 +195,15 @@ class GateTest {
     assertThat(script.runCommand("campaign b2 finds=B")).doesNotContain("introduced=1");
   }
 
+  @Test
+  @ExpectedToFail(value = "stronger-model-drops-evidence", withExceptions = AssertionError.class)
+  void deletedFindingRejectsItsBuildUnderAStrongerModel() {
+    ScenarioScript script = new ScenarioScript();
+    Stream.of("build b1 A", "campaign b1 finds=A", "delete f1").forEach(script::runCommand);
+
+    assertThat(script.runCommand("campaign b1 model=strict-serializable")).startsWith("exit any=1");
+  }
+
   /** Between the muting and the last campaign, one more may show the new key. */
   @ParameterizedTest
   @CsvSource({

@@ -75,8 +75,12 @@ class NativeRaceTest {
     assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
   }
 
+  /** The first verdict has reported the race, so no waiver lists the converted finding. */
   @Test
   void archivedAcceptedCampaignKeepsItsNativeRace() {
+    nights.finishNight();
+    builds.startBuild("A");
+    builds.publishCase("A", RACE_KEY);
     addConvertedFinding();
     nights.finishNight();
     nights.acceptBuild();
