@@ -13,6 +13,7 @@ import bisect
 import hashlib
 import os
 import random
+import signal
 import socketserver
 import sys
 import threading
@@ -37,6 +38,7 @@ commit_times: list[float] = []
 commit_indexes: dict[bytes, list[int]] = {}
 delayed_transactions: list[Transaction] = []
 committed_begin_times: list[float] = [0.0]
+sessions: set[Session] = set()
 
 
 def draw_behavior(name: str) -> bool:
@@ -171,6 +173,11 @@ class Session(socketserver.StreamRequestHandler):
         except ConnectionError:
             return
 
+    def finish(self) -> None:
+        with mutex:
+            sessions.discard(self)
+        super().finish()
+
     def read_word(self) -> bytes:
         return self.rfile.read(int(self.rfile.readline()[1:]) + 2)[:-2]
 
@@ -188,6 +195,10 @@ class Session(socketserver.StreamRequestHandler):
             commit_times.clear()
             commit_indexes.clear()
             delayed_transactions.clear()
+        if verb == b"BEGIN" and "max_open_transactions" in PROBABILITIES:
+            sessions.add(self)
+            if sum(each.transaction is not None for each in sessions) >= PROBABILITIES["max_open_transactions"]:
+                os.kill(os.getpid(), signal.SIGSEGV)
         if verb in (b"RESET", b"ROLLBACK", b"BEGIN"):
             self.transaction = Transaction() if verb == b"BEGIN" else None
             return OK

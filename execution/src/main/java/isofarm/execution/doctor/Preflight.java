@@ -6,8 +6,10 @@ import isofarm.config.Campaign;
 import isofarm.config.ExecutionRules;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import isofarm.shim.Feature;
 import isofarm.target.Deployment;
 import isofarm.target.Instance;
@@ -19,7 +21,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,16 +48,18 @@ public final class Preflight {
   /**
    * Checks a fresh instance of {@code pool} and discards it. The caller must hold no instance.
    *
+   * @param crashConsumer gets a fault, an abort or a crash report that has ended the instance
    * @return the campaign for runs, without extra sessions if the target cannot serve them
    * @throws InvalidInputException with the cause, if the target does not suit {@code campaign}
    */
-  public static Campaign checkTarget(InstancePool pool, Campaign campaign)
+  public static Campaign checkTarget(
+      InstancePool pool, Campaign campaign, Consumer<SetupCrash> crashConsumer)
       throws InterruptedException {
     Instance instance = pool.acquireFreshInstance();
     ScriptClient client = new ScriptClient(instance, campaign.isolation());
     Campaign checked;
     try {
-      checked = checkClient(client, campaign);
+      checked = checkClient(client, campaign, crashConsumer);
       if (!mayShareData(campaign.target()) || commitStatement(client, MARKER_WRITE) == null) {
         return checked;
       }
@@ -94,10 +100,14 @@ public final class Preflight {
    */
   public static Campaign checkInstance(Instance instance, Campaign campaign)
       throws InterruptedException {
-    return checkClient(new ScriptClient(instance, campaign.isolation()), campaign);
+    return checkClient(
+        new ScriptClient(instance, campaign.isolation()),
+        campaign,
+        setup -> LOGGER.warn("during the set-up check, {}", setup.crash().cause()));
   }
 
-  private static Campaign checkClient(ScriptClient client, Campaign campaign)
+  private static Campaign checkClient(
+      ScriptClient client, Campaign campaign, Consumer<SetupCrash> crashConsumer)
       throws InterruptedException {
     try {
       checkIsolationLevel(client);
@@ -116,6 +126,17 @@ public final class Preflight {
           : campaign;
     } catch (TargetFailureException e) {
       LOGGER.debug("the target failed during the set-up check", e);
+      if (e.getFailure() instanceof TargetFailure.Crash crash && crash.isAbnormalExit()) {
+        Instance instance = client.getInstance();
+        List<Step> steps =
+            Stream.concat(
+                    Stream.ofNullable(instance.createSeedAction())
+                        .map(seed -> new Step(0, seed, Reply.OK, 0)),
+                    client.listStepsUntilCrash().stream())
+                .toList();
+        crashConsumer.accept(
+            new SetupCrash(steps, crash, instance.getInfo().build(), instance.readLog()));
+      }
       return campaign;
     }
   }

@@ -3,8 +3,10 @@ package isofarm.execution.doctor;
 import isofarm.config.IsolationLevel;
 import isofarm.config.Limit;
 import isofarm.execution.TransactionSize;
+import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
+import isofarm.history.step.Step;
 import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.TargetFailureException;
@@ -29,6 +31,8 @@ final class ScriptClient {
   private final Map<Integer, Reply> replies = new HashMap<>();
   private final Set<Integer> openSessions = new TreeSet<>();
   private final List<String> transcript = new ArrayList<>();
+  private final List<Step> steps = new ArrayList<>();
+  private final Map<Integer, Integer> latestStepIndexesBySession = new HashMap<>();
   private final Map<Integer, TransactionSize> sizesBySession = new HashMap<>();
   private boolean hasExceededLimit;
   private boolean hasUncommittedWrite;
@@ -124,6 +128,7 @@ final class ScriptClient {
 
   void closeSession(int session) throws InterruptedException {
     openSessions.remove(session);
+    steps.add(new Step(session, new Action.Disconnect(), Reply.OK, 0));
     instance.getDriver().closeSession(session);
   }
 
@@ -231,8 +236,27 @@ final class ScriptClient {
   }
 
   Reply callStatement(int session, Request request) throws InterruptedException {
-    instance.getDriver().sendRequest(session, request);
+    sendRequest(session, request);
     return awaitReply(session, request);
+  }
+
+  void sendRequest(int session, Request request) throws InterruptedException {
+    latestStepIndexesBySession.put(session, steps.size());
+    steps.add(new Step(session, request, Reply.CLOSED, 0));
+    instance.getDriver().sendRequest(session, request);
+  }
+
+  /** Returns the steps up to the first request after which the target gave no further reply. */
+  List<Step> listStepsUntilCrash() {
+    int count = steps.size();
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      if (steps.get(index).reply().equals(Reply.CLOSED)) {
+        count = index + 1;
+      } else if (steps.get(index).isRequest()) {
+        break;
+      }
+    }
+    return List.copyOf(steps.subList(0, count));
   }
 
   Reply awaitReply(int session, Request request) throws InterruptedException {
@@ -270,7 +294,12 @@ final class ScriptClient {
     while (hasReply && !replies.containsKey(session)) {
       hasReply = instance.getDriver().pollReplies(timeout.toNanos(), replies::put);
     }
-    return replies.remove(session);
+    Reply reply = replies.remove(session);
+    Integer index = reply == null ? null : latestStepIndexesBySession.remove(session);
+    if (reply != null && index != null) {
+      steps.set(index, new Step(session, steps.get(index).action(), reply, 0));
+    }
+    return reply;
   }
 
   static RuleViolation createViolation(Request request, String expected, Reply actual) {

@@ -156,7 +156,7 @@ final class SessionLimitProbe {
   private boolean callStatements(int session, List<Request> requests) throws InterruptedException {
     latestError = "";
     for (Request request : requests) {
-      client.getInstance().getDriver().sendRequest(session, request);
+      client.sendRequest(session, request);
       Reply reply = client.pollReply(session, REPLY_TIMEOUT);
       if (reply == null) {
         throw TargetFailureException.forTimeout(request.verb().name(), REPLY_TIMEOUT);

@@ -6,6 +6,7 @@ import isofarm.config.Campaign;
 import isofarm.config.ExecutionMode;
 import isofarm.config.TargetSpec;
 import isofarm.execution.doctor.Preflight;
+import isofarm.execution.doctor.SetupCrash;
 import isofarm.history.run.RaceMode;
 import isofarm.search.ModeSelector;
 import isofarm.search.SandboxCheck;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,11 +129,12 @@ public final class Build {
   }
 
   /** Checks the set-up on a fresh instance of {@code pool}, unless a slot has done so. */
-  void checkSetup(InstancePool pool) throws InterruptedException {
+  void checkSetup(InstancePool pool, Consumer<SetupCrash> crashConsumer)
+      throws InterruptedException {
     setupLock.lockInterruptibly();
     try {
       if (checkedCampaign == null) {
-        checkedCampaign = Preflight.checkTarget(pool, definition.campaign());
+        checkedCampaign = Preflight.checkTarget(pool, definition.campaign(), crashConsumer);
       }
     } finally {
       setupLock.unlock();

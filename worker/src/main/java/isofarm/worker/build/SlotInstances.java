@@ -10,6 +10,7 @@ import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
 import isofarm.execution.ActionSupport;
 import isofarm.execution.FeatureSupport;
+import isofarm.execution.doctor.SetupCrash;
 import isofarm.execution.replay.Replay;
 import isofarm.history.run.RaceMode;
 import isofarm.history.run.ReplayMode;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +100,8 @@ public final class SlotInstances implements AutoCloseable {
   }
 
   /** Checks the set-up with the selected settings, unless a slot has done so. */
-  public void checkSetup(RunParameters parameters) throws InterruptedException {
+  public void checkSetup(RunParameters parameters, Consumer<SetupCrash> crashConsumer)
+      throws InterruptedException {
     if (build.isSetupChecked()) {
       return;
     }
@@ -109,7 +112,7 @@ public final class SlotInstances implements AutoCloseable {
       // The run's instance starts while another slot checks.
       startInstances(pool);
     }
-    build.checkSetup(pool);
+    build.checkSetup(pool, crashConsumer);
   }
 
   /** Returns a fresh instance, which the caller passes to {@link #returnInstance}. */

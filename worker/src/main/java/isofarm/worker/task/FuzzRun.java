@@ -6,17 +6,23 @@ import isofarm.api.work.TaskResult;
 import isofarm.base.Json;
 import isofarm.config.Campaign;
 import isofarm.config.TargetSpec;
+import isofarm.execution.doctor.SetupCrash;
+import isofarm.history.finding.Fingerprint;
 import isofarm.history.finding.RunOrigin;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.run.Excuse;
 import isofarm.history.run.RunParameters;
 import isofarm.history.run.RunStatistics;
 import isofarm.history.step.Step;
+import isofarm.history.step.Transactions;
 import isofarm.search.RunListener;
 import isofarm.search.RunResult;
 import isofarm.search.SandboxCheck;
 import isofarm.search.SeedRunner;
 import isofarm.search.Sighting;
+import isofarm.search.feedback.Fingerprinter;
+import isofarm.search.feedback.RoundLog;
+import isofarm.target.ErrorTemplates;
 import isofarm.target.Instance;
 import isofarm.worker.build.Build;
 import isofarm.worker.build.SlotInstances;
@@ -76,7 +82,8 @@ final class FuzzRun implements RunListener {
     TargetSpec target = campaign.target().drawSettings(task.seed());
     runner.builds().selectSettings(target);
     build.getModes().prepareRun(task.parameters());
-    instances.checkSetup(task.parameters());
+    instances.checkSetup(
+        task.parameters(), setup -> addSetupCrash(campaign.withTarget(target), setup));
     long startNanos = runner.clock().getNanos();
     Duration maxWait = campaign.duration().dividedBy(CAMPAIGN_TO_WAIT_RATIO);
     return build
@@ -85,6 +92,27 @@ final class FuzzRun implements RunListener {
             task.parameters(),
             () -> held.isEnding() || runner.clock().hasElapsed(startNanos, maxWait),
             parameters -> executeAttempt(parameters.mode().selectExecution(target), parameters));
+  }
+
+  /** Reports {@code setup} as a sighting of this seed, with a history of its own. */
+  private void addSetupCrash(Campaign campaign, SetupCrash setup) {
+    build.checkFiles();
+    List<Step> steps = setup.steps();
+    Fingerprint fingerprint =
+        new Fingerprinter(
+                steps, Transactions.splitSteps(steps), new RoundLog(), new ErrorTemplates())
+            .createFingerprint(setup.crash());
+    addSightings(
+        createOrigin(campaign, task.parameters(), setup.build()),
+        steps,
+        setup.targetLog(),
+        List.of(new Sighting(setup.crash(), fingerprint, steps.size())));
+    triage.closeRun(task.seed(), /* hasOneHistory= */ true);
+  }
+
+  private RunOrigin createOrigin(Campaign campaign, RunParameters parameters, String buildName) {
+    return RunOrigin.forCampaign(
+        campaign, task.seed(), Json.MAPPER.valueToTree(parameters.withCurrentFormat()), buildName);
   }
 
   private RunResult executeAttempt(TargetSpec target, RunParameters parameters)
@@ -117,11 +145,8 @@ final class FuzzRun implements RunListener {
     boolean isReusable = false;
     try {
       RunOrigin origin =
-          RunOrigin.forCampaign(
-              instances.getCampaign().withTarget(target),
-              task.seed(),
-              Json.MAPPER.valueToTree(parameters.withCurrentFormat()),
-              instance.getInfo().build());
+          createOrigin(
+              instances.getCampaign().withTarget(target), parameters, instance.getInfo().build());
       Duration startTime = instances.getStartTime();
       attempt = new Attempt(instance, origin, startTime, runner.clock().getNanos());
       RunResult result =
@@ -147,7 +172,6 @@ final class FuzzRun implements RunListener {
 
   @Override
   public void acceptSightings(List<Step> steps, List<Sighting> sightings) {
-    RunOrigin origin = getAttempt().origin;
     isAttemptRejected = isAttemptRejected || !confirmSightings(steps, sightings);
     if (isAttemptRejected) {
       return;
@@ -155,17 +179,20 @@ final class FuzzRun implements RunListener {
     if (!sightings.isEmpty()) {
       build.checkFiles();
     }
-    sightings.forEach(
-        sighting -> sightingCounts.merge(sighting.fingerprint().key(), 1, Integer::sum));
     boolean needsLog =
         sightings.stream().anyMatch(sighting -> sighting.failure() instanceof TargetFailure);
+    addSightings(
+        getAttempt().origin, steps, needsLog ? getAttempt().instance.readLog() : "", sightings);
+    sightingCount += sightings.size();
+  }
+
+  private void addSightings(
+      RunOrigin origin, List<Step> steps, String targetLog, List<Sighting> sightings) {
+    sightings.forEach(
+        sighting -> sightingCounts.merge(sighting.fingerprint().key(), 1, Integer::sum));
     RunPrefix prefix =
         new RunPrefix(
-            origin,
-            steps,
-            runner.worker().host(),
-            needsLog ? getAttempt().instance.readLog() : "",
-            runner.clock().getWallTime());
+            origin, steps, runner.worker().host(), targetLog, runner.clock().getWallTime());
     String campaignId = runner.builds().qualifyId(task.campaignId());
     for (Sighting sighting : sightings) {
       runner.outbox().addCandidate(campaignId, Candidate.forUnexamined(prefix, sighting));
@@ -182,7 +209,6 @@ final class FuzzRun implements RunListener {
       }
     }
     triage.addSightings(prefix, sightings);
-    sightingCount += sightings.size();
   }
 
   private boolean confirmSightings(List<Step> steps, List<Sighting> sightings) {

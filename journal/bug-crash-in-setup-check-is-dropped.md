@@ -1,0 +1,18 @@
+# A segmentation fault during the set-up check passed
+
+- **Found by** an independent model tester.
+- **Showed as:** a build crashed at its 257th open transaction. The set-up check opens 340, so it crashed on each worker, and a campaign of 10 s exited with 0 and counted nothing.
+- **Cause:** `Preflight` left every failure "to the campaign", whose runs seldom open that many.
+- **Fix:** `ScriptClient` records the check's statements. A fault, an abort or a crash report makes them a sighting of the seed that started the check, with a history of its own.
+  The tester's build exited with 1 in 3 of 3 campaigns, and one of them had published its case within a drain of 5 s.
+
+| option | why not |
+| --- | --- |
+| Report it like a crash during a start | The finding would have no steps, so it would get no case, and no retest could show its fix. |
+| Let the next run begin with that many transactions | It serves only this probe, and changes what a seed executes. |
+| Exit code 3 | No case and no muting. |
+
+- **Left:** `fuzz` and `doctor` only log such a crash, since they store no finding of the check. A plain exit or a hang in the check is still left to the runs, because a limit on connections looks the same.
+  So is a crash in a `RESET` between two replays, or in a probe of the sandbox; runs send the same requests.
+- **Test:** `SetupCrashIT`.
+- **Cost:** a build that crashes at a common statement has one more sighting on each worker.

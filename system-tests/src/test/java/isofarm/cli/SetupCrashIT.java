@@ -1,0 +1,43 @@
+package isofarm.cli;
+
+import static isofarm.cli.IsofarmProcess.ROOT;
+import static isofarm.cli.IsofarmProcess.runIsofarm;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import isofarm.cli.IsofarmProcess.Result;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The set-up check opens 12 transactions, and the only run has 4 sessions. */
+class SetupCrashIT {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"10, 1, (signal 11)", "100, 0, No anomaly"})
+  void crashThatOnlyTheSetupCheckCausesFailsTheCampaign(
+      int transactionLimit, int expectedExitCode, String expectedText) throws Exception {
+    Files.writeString(directory.resolve("build.txt"), "max_open_transactions " + transactionLimit);
+    Files.writeString(
+        directory.resolve("campaign.yaml"),
+        """
+        target:
+          command: [python3, -S, '%s', '{port}', '{data_dir}/starts.log']
+        isolation: serializable
+        execution: native
+        race_share: 0
+        sessions: 4
+        operations: 500
+        """
+            .formatted(ROOT.resolve("system-tests/src/test/resources/verdict_server.py")));
+
+    Result result =
+        runIsofarm(
+            directory, "run", "campaign.yaml", "--seeds=1", "--seed=1", "--slots=2", "--out=out");
+
+    assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isEqualTo(expectedExitCode);
+    assertThat(result.stdout()).contains(expectedText);
+  }
+}
