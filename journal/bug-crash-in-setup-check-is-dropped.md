@@ -13,6 +13,8 @@
 | Exit code 3 | No case and no muting. |
 
 - **Left:** `fuzz` and `doctor` only log such a crash, since they store no finding of the check. A plain exit or a hang in the check is still left to the runs, because a limit on connections looks the same.
-  So is a crash in a `RESET` between two replays, or in a probe of the sandbox; runs send the same requests.
+  So is a crash in a probe of the sandbox, whose requests the runs send too.
+- **The same kind:** with `race_share: 0`, a build that crashed at each `RESET` passed after 654 segmentation faults, because only replays sent it. The check now ends with a `RESET`,
+  and the report counts each instance that fails between two replays. That is no finding, since it can be the late effect of the replayed bug. A crash that needs more than the check's data therefore still passes without race runs.
 - **Test:** `SetupCrashIT`.
 - **Cost:** a build that crashes at a common statement has one more sighting on each worker.

@@ -191,6 +191,8 @@ class Session(socketserver.StreamRequestHandler):
             optional = [] if draw_behavior("omit_reset") else [b"reset"]
             return encode_value([b"append", b"delete", b"scan", *optional])
         if verb == b"RESET":
+            if commits and draw_behavior("crash_at_reset"):
+                os.kill(os.getpid(), signal.SIGSEGV)
             commits.clear()
             commit_times.clear()
             commit_indexes.clear()

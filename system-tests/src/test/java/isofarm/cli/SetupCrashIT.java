@@ -11,15 +11,19 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The set-up check opens 12 transactions, and the only run has 4 sessions. */
+/** The set-up check opens 12 transactions and sends RESET. The only run has 4 sessions. */
 class SetupCrashIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @CsvSource({"10, 1, (signal 11)", "100, 0, No anomaly"})
+  @CsvSource({
+    "max_open_transactions 10, 1, (signal 11)",
+    "crash_at_reset 1, 1, (signal 11)",
+    "max_open_transactions 100, 0, No anomaly"
+  })
   void crashThatOnlyTheSetupCheckCausesFailsTheCampaign(
-      int transactionLimit, int expectedExitCode, String expectedText) throws Exception {
-    Files.writeString(directory.resolve("build.txt"), "max_open_transactions " + transactionLimit);
+      String behavior, int expectedExitCode, String expectedText) throws Exception {
+    Files.writeString(directory.resolve("build.txt"), behavior);
     Files.writeString(
         directory.resolve("campaign.yaml"),
         """

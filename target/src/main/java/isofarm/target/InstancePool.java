@@ -1,6 +1,7 @@
 package isofarm.target;
 
 import isofarm.config.ExecutionMode;
+import isofarm.history.run.Excuse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -179,6 +180,7 @@ public final class InstancePool implements AutoCloseable {
       isReset = instance.listSanitizerReports().isEmpty() && instance.resetData();
     } catch (TargetFailureException e) {
       LOGGER.debug("replacing an instance that failed during its reset", e);
+      target.getExcuses().countExcuse(Excuse.FAILED_RESET);
     } finally {
       if (!isReset) {
         discardInstance(instance);

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,12 @@ public final class Preflight {
     ScriptClient client = new ScriptClient(instance, campaign.isolation());
     Campaign checked;
     try {
-      checked = checkClient(client, campaign, crashConsumer);
+      List<SetupCrash> crashes = new ArrayList<>();
+      checked = checkClient(client, campaign, crashes::add);
+      if (crashes.isEmpty()) {
+        checkReset(client, crashes::add);
+      }
+      crashes.forEach(crashConsumer);
       if (!mayShareData(campaign.target()) || commitStatement(client, MARKER_WRITE) == null) {
         return checked;
       }
@@ -125,19 +131,36 @@ public final class Preflight {
           ? new SessionLimitProbe(client).restrictCampaign(campaign)
           : campaign;
     } catch (TargetFailureException e) {
-      LOGGER.debug("the target failed during the set-up check", e);
-      if (e.getFailure() instanceof TargetFailure.Crash crash && crash.isAbnormalExit()) {
-        Instance instance = client.getInstance();
-        List<Step> steps =
-            Stream.concat(
-                    Stream.ofNullable(instance.createSeedAction())
-                        .map(seed -> new Step(0, seed, Reply.OK, 0)),
-                    client.listStepsUntilCrash().stream())
-                .toList();
-        crashConsumer.accept(
-            new SetupCrash(steps, crash, instance.getInfo().build(), instance.readLog()));
-      }
+      reportCrash(client, e, crashConsumer);
       return campaign;
+    }
+  }
+
+  /** A campaign without race runs sends RESET only between replays, which report no finding. */
+  private static void checkReset(ScriptClient client, Consumer<SetupCrash> crashConsumer)
+      throws InterruptedException {
+    try {
+      if (client.getInstance().getInfo().features().contains(Feature.RESET)) {
+        client.resetData();
+      }
+    } catch (TargetFailureException e) {
+      reportCrash(client, e, crashConsumer);
+    }
+  }
+
+  private static void reportCrash(
+      ScriptClient client, TargetFailureException failure, Consumer<SetupCrash> crashConsumer) {
+    LOGGER.debug("the target failed during the set-up check", failure);
+    if (failure.getFailure() instanceof TargetFailure.Crash crash && crash.isAbnormalExit()) {
+      Instance instance = client.getInstance();
+      List<Step> steps =
+          Stream.concat(
+                  Stream.ofNullable(instance.createSeedAction())
+                      .map(seed -> new Step(0, seed, Reply.OK, 0)),
+                  client.listStepsUntilCrash().stream())
+              .toList();
+      crashConsumer.accept(
+          new SetupCrash(steps, crash, instance.getInfo().build(), instance.readLog()));
     }
   }
 

@@ -246,6 +246,13 @@ final class ScriptClient {
     instance.getDriver().sendRequest(session, request);
   }
 
+  /** Ends all sessions and removes all keys. */
+  void resetData() throws InterruptedException {
+    closeSessions();
+    steps.add(new Step(0, new Action.Clear(), Reply.OK, 0));
+    instance.resetData();
+  }
+
   /** Returns the steps up to the first request after which the target gave no further reply. */
   List<Step> listStepsUntilCrash() {
     int count = steps.size();

@@ -28,6 +28,7 @@ public enum Excuse {
   DAMAGED_KEY("anomaly on a key that an earlier one of its run cites"),
   FAILED_START("start repeated after a failure"),
   PORT_CONFLICT("start repeated because a port was taken"),
+  FAILED_RESET("instance replaced because it failed between two replays"),
   FULL_DISK("run discarded because the host's disk was full"),
   HOST_SUSPENSION("run discarded because isofarm was suspended"),
   SNAPSHOT_FAILURE("run repeated because only its snapshot failed"),
