@@ -90,6 +90,8 @@ def answer_request(verb, key, write_count):
         return "-ERR refused"
     if MODE == "three-begins" and verb == "BEGIN" and next(begin_numbers) > 3:
         return "-ERR too many open transactions"
+    if MODE == "first-begin-fails" and verb == "BEGIN" and next(delete_numbers) == 0:
+        return "-ERR null pointer"
     if MODE == "five-writes" and verb == "PUT" and write_count > 5:
         return "-ERR too large"
     if MODE == "return-secret" and verb in ("GET", "SCAN"):

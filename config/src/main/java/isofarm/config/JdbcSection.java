@@ -66,6 +66,9 @@ final class JdbcSection {
     Map<String, String> statements = new TreeMap<>();
     for (String name : STATEMENT_NAMES) {
       section.findValue(name, String::strip).ifPresent(sql -> statements.put(name, sql));
+      if (section.hasNullValue(name)) {
+        statements.put(name, "");
+      }
       if (REQUIRED_STATEMENT_NAMES.contains(name) && "".equals(statements.get(name))) {
         throw section.describeKeyError(name, "must not be empty");
       }

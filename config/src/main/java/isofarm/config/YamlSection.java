@@ -116,6 +116,11 @@ final class YamlSection {
         : readList(key, parser);
   }
 
+  /** Returns whether {@code key} is written without a value. */
+  boolean hasNullValue(String key) {
+    return values.containsKey(key) && !hasKey(key);
+  }
+
   boolean hasKey(String key) {
     return findNode(key).isPresent();
   }

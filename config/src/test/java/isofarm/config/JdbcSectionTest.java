@@ -19,6 +19,16 @@ class JdbcSectionTest {
   @TempDir Path directory;
 
   @Test
+  void statementWithoutAValueTurnsItsFeatureOff() throws IOException {
+    JdbcSpec spec =
+        readTarget(
+                "protocol: jdbc, driver: a.jar, url: 'jdbc:x:{data_dir}', statements: {append: }")
+            .jdbc();
+
+    assertThat(JdbcDialect.forSpec(spec).statements()).containsEntry("append", "");
+  }
+
+  @Test
   void campaignOverridesStatementsAndAddsAbortErrors() throws IOException {
     JdbcSpec spec =
         readTarget(

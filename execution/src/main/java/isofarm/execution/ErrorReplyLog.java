@@ -33,6 +33,9 @@ final class ErrorReplyLog {
   /** A target may refuse an isolation level, unless it has accepted that level before. */
   private final Set<String> acceptedLevels = new HashSet<>();
 
+  /** By level, its first refusal. That is a failure if the target later accepts the level. */
+  private final Map<String, TargetFailure> refusalsByLevel = new HashMap<>();
+
   private final UnknownOutcomeLog unknownOutcomes;
   private final Map<String, Long> countsByText = new TreeMap<>();
   private final Map<String, Set<String>> codedTextsByTemplate = new TreeMap<>();
@@ -58,6 +61,12 @@ final class ErrorReplyLog {
     Verb verb = session.state.getStatementVerb();
     if (verb == Verb.BEGIN && !(reply instanceof Reply.Failure)) {
       acceptedLevels.add(session.statement.first());
+      TargetFailure refusal = refusalsByLevel.remove(session.statement.first());
+      if (refusal != null) {
+        instance.checkDiskSpace();
+        instance.checkInterruptions();
+        addFailure(refusal, stepCount);
+      }
     }
     if (!session.isRequestValid) {
       return;
@@ -79,6 +88,12 @@ final class ErrorReplyLog {
     Excuse delay = findDelay(session, error, stepCount);
     if (verb == Verb.BEGIN && !acceptedLevels.contains(session.statement.first())) {
       instance.getExcuses().countExcuse(Excuse.REFUSED_LEVEL);
+      if (delay == null
+          && !isTransactionOutcome(verb, error)
+          && !limits.explainsError(session, error.text())) {
+        refusalsByLevel.putIfAbsent(
+            session.statement.first(), createErrorReply(maskText(session, error)));
+      }
     } else if (delay == null) {
       recordError(session, error, stepCount);
     } else if (isTransactionOutcome(verb, error)

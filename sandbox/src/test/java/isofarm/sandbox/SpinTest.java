@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import isofarm.sandbox.error.UnsupportedTargetException;
 import isofarm.sandbox.spin.EndlessLoops;
 import isofarm.sandbox.spin.YieldPoint;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class SpinTest {
@@ -110,6 +113,33 @@ class SpinTest {
     try (Sandbox sandbox = Sandbox.create(options.withEndlessLoops(loops))) {
       assertThat(Programs.runCommand(sandbox, program, "long_counting_loop"))
           .isEqualTo(new Programs.Result(0, "flag = 1\n"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "jvm-endless-loop", withExceptions = UnsupportedTargetException.class)
+  void endlessLoopOfAJvmLetsTheTimePass() throws Exception {
+    Path source =
+        Files.writeString(
+            directory.resolve("Loop.java"),
+            """
+            public class Loop {
+              Loop next = this;
+
+              public static void main(String[] arguments) {
+                int count = 0;
+                for (Loop each = new Loop(); each != null; each = each.next) count++;
+                System.out.println(count);
+              }
+            }
+            """);
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
+        .isZero();
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      Node node = Programs.startNode(sandbox, java, "-cp", directory.toString(), "Loop");
+
+      assertThat(sandbox.runUntil(() -> !node.isRunning(), 2 * SECOND)).isFalse();
     }
   }
 

@@ -385,6 +385,16 @@ class ErrorClassificationTest {
         .isEqualTo(failureCount == 0 ? Map.of(Excuse.REFUSED_LEVEL, 1L) : Map.of());
   }
 
+  @ParameterizedTest
+  @CsvSource({"snapshot, 0", "serializable, 1"})
+  void refusalIsFailureOnceItsLevelIsAccepted(String laterLevel, int failureCount)
+      throws Exception {
+    startServer("first-begin-fails", "");
+
+    assertThat(executeRun("1 BEGIN\n2 BEGIN " + laterLevel, Map.of()).listFailures())
+        .hasSize(failureCount);
+  }
+
   @Test
   void rareUnknownOutcomeIsCountedAsExcused() throws Exception {
     startServer("rare-unknown", "");

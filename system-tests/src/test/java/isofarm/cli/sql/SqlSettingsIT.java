@@ -14,7 +14,10 @@ import isofarm.execution.replay.ScheduleReplay;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
+import isofarm.history.step.Request;
+import isofarm.history.step.ScanOptions;
 import isofarm.history.step.Step;
+import isofarm.history.step.Verb;
 import isofarm.target.Instance;
 import isofarm.target.Target;
 import isofarm.target.Targets;
@@ -100,6 +103,21 @@ class SqlSettingsIT {
       assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
           .extracting(Step::reply)
           .contains(new Reply.Value("1"));
+    }
+  }
+
+  @Test
+  void h2ModeThatRefusesLimitServesALimitedScan() throws Exception {
+    Path file = writeCampaign(SqlExample.H2, "MODE: Oracle");
+    Request scan = new Request(Verb.SCAN, "a", "z").withScanOptions(new ScanOptions(false, 1));
+    List<Step> steps =
+        new ArrayList<>(Schedules.parseSteps("1 BEGIN read-committed\n1 PUT b 1\n1 PUT c 2"));
+    steps.add(new Step(1, scan, Reply.OK, 0));
+    try (Target target = Targets.openTarget(CampaignFile.readCampaign(file).target(), directory);
+        Instance instance = target.startInstance()) {
+      assertThat(ScheduleReplay.replaySchedule(instance, steps, ReplayObserver.NONE).steps())
+          .extracting(Step::reply)
+          .contains(new Reply.Rows(List.of("b", "1")));
     }
   }
 

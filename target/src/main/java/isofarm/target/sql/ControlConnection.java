@@ -131,7 +131,7 @@ final class ControlConnection implements AutoCloseable {
   }
 
   boolean hasRows() throws InterruptedException {
-    return !queryColumn("SELECT 1 FROM " + SqlSchema.TABLE + " LIMIT 1").isEmpty();
+    return !queryColumn("SELECT 1 FROM " + SqlSchema.TABLE + dialect.formatLimit(1)).isEmpty();
   }
 
   Set<String> listIndexNames() throws InterruptedException {

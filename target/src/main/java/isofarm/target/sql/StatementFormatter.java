@@ -143,9 +143,9 @@ final class StatementFormatter {
     return sql.toString();
   }
 
-  private static String formatOrder(ScanOptions options) {
+  private String formatOrder(ScanOptions options) {
     return (options.isReverse() ? " DESC" : "")
-        + (options.hasLimit() ? " LIMIT " + options.limit() : "");
+        + (options.hasLimit() ? dialect.formatLimit(options.limit()) : "");
   }
 
   /**

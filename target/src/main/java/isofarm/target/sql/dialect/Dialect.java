@@ -69,6 +69,11 @@ public interface Dialect {
   /** Returns a statement that ends another session, even while that one is blocked. */
   String formatTerminate(long sessionId);
 
+  /** Returns the clause, with a leading space, that ends a query after {@code rowCount} rows. */
+  default String formatLimit(int rowCount) {
+    return " LIMIT " + rowCount;
+  }
+
   default String formatDropIndex(String indexName) {
     return "DROP INDEX IF EXISTS " + indexName;
   }

@@ -49,6 +49,12 @@ public final class H2Dialect implements Dialect {
     return (SqlText.isPlain(bytes) ? "" : "U&") + SqlText.quoteBytes(bytes, "\\%04x"::formatted);
   }
 
+  /** Several compatibility modes refuse LIMIT. */
+  @Override
+  public String formatLimit(int rowCount) {
+    return " FETCH FIRST " + rowCount + " ROWS ONLY";
+  }
+
   @Override
   public SqlChannel openChannel(Connection connection, Transport transport) throws SQLException {
     return new JdbcChannel(connection, transport);
