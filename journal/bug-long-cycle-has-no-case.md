@@ -12,5 +12,7 @@
   - A race block keeps its statistical path.
 - **Rejected.** Converting another anomaly of the history needs a second search, and the checker reports only a sample of them. A window that loses both commits would serve only this shape.
 - **Result.** `isofarm shrink` gives the finding a case in `LsmTree::compact_tables` after 47 s on four cores.
+- **Other histories.** Of about 1,900 anomalies in 29 stored long histories, 37 miss two commits. Five of those, from five histories, were reduced in their first attempt, in 48 to 78 s on an overloaded machine. They were not tried without the fix.
+  A slice of 359 steps missed in 26 replays at a load average of over 280, and was converted at 120. A `vanished-write`, whose commit has an unknown outcome and so gives no stale read, missed in both first attempts there, with 99 and 172 replays. The farm had reduced it in 49 s.
 - **Cost.** No further replay without waived builds, and up to 16 comparisons with them. A replay that fails but is no hit is checked twice. The search still uses its whole time limit before it settles for a partial hit.
 - **Tests.** `BackgroundConversionTest.raceThatRepeatsOneOfTwoStaleReadsIsUsed`, and the three tests after it for the rules.
