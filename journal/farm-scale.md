@@ -426,3 +426,8 @@ The set-up and the faults were those of the night at d66bf65e. **This drill pass
 | findings whose cause has no case | 2 | 0 |
 
 593 of the night's runs were released before their end, and had taken a quarter of its slot time. Preemption for the pull requests is the likely cause; the long nights, whose campaigns start together, had few. It was not examined.
+
+## The first drill and the long night, repeated
+
+**Question.** Each of the two failed P5 with one finding in 500 to 1,100, and both causes are now fixed. Do they pass with new seeds? One machine makes too few findings to tell.
+The drill keeps its 1,000 workers and gets its 24 kills of shrinking workers again, and the night keeps its 400 cores and 30 minutes.
