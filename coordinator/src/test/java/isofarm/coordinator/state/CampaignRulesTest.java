@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignRulesTest {
   private static final TaskResult.Failed SETUP_FAILURE =
@@ -380,6 +381,27 @@ class CampaignRulesTest {
 
     assertThat(getState(id)).isEqualTo(CampaignState.FAILED);
     assertThat(farm.getSummary(id).failure()).isEqualTo(SETUP_FAILURE);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unstartable-build-holds-campaign", withExceptions = AssertionError.class)
+  void targetThatStartsNowhereFailsTheCampaignEarlyAlthoughCasesAwaitTheirRetests() {
+    NightDriver nights = new NightDriver(farm);
+    nights.startNight(farm.createHash());
+    for (int index = 0; index < 4; index++) {
+      farm.publishCase("c1", "variant" + index, "key" + index);
+    }
+    nights.startNight(farm.createHash());
+
+    for (int second = 0; second < 120; second++) {
+      Task task = farm.leaseTask("a");
+      if (task != null) {
+        farm.reportResult("a", task, SETUP_FAILURE);
+      }
+      farm.advanceSeconds(1, "a");
+    }
+
+    assertThat(getState("c2")).isEqualTo(CampaignState.FAILED);
   }
 
   @Test
