@@ -194,6 +194,17 @@ class ConvertedFindingTest {
     assertThat(decideExit(Waiver.Kind.ACCEPTED, "changed")).isEqualTo(expected);
   }
 
+  /** The stored sample of the fingerprint has only a finding of the sandbox. */
+  @Test
+  @ExpectedToFail(value = "native-sighting-is-sampled-out", withExceptions = AssertionError.class)
+  void unsavedNativeSightingThatTheMutedBuildLackedDoesNotPass() {
+    setNativeSightings(0, 0);
+    setNativeSightings(1, 1);
+    addFinding(1, WAIVED_CAUSE, false);
+
+    assertThat(decideExit(Waiver.Kind.MUTED, "changed")).isNotEqualTo(ExitStatus.PASSED);
+  }
+
   @Test
   void waivedCampaignWithoutNativeCountsGivesNoRate() {
     addFinding(0, WAIVED_CAUSE, true);
