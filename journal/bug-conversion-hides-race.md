@@ -69,7 +69,11 @@ so that after three nights every converted finding gave exit code 3. The latest 
 | Let native sightings of the fingerprint on the waived build replace its converted finding. | That is coverage by a fingerprint. The counts only ever withdraw a coverage. |
 | Exit code 3 for every converted finding under a named baseline. | That was the first version, above. |
 
-**On the real programs,** the missing comparison of rates was not shown to pass a build. A small C++ server stalled its collector in one of 150 native collections on the muted build, and in one of 6 on the next.
+**On the real programs,** a build that added a native stall to a muted race exited with 3, and so did the next build, which had no stall. That is one sequence, and it was not run on the old version.
+Another, with a rarer stall, passed through [a further bug](bug-native-sighting-is-sampled-out.md). With only a muted race of two commits, 10 of 10 rebuilt or stripped builds exited with 0, and 5 of 5 on the old version.
+Those campaigns fuzzed for 8 s, and seven of the ten had no sighting, so they say little about the goal of 19 in 20 for a race that native runs show.
+
+The missing comparison of rates was not shown to pass a build. A small C++ server stalled its collector in one of 150 native collections on the muted build, and in one of 6 on the next.
 After ten minutes on two busy cores, 93 runs had 45 sightings. Their converted findings were covered, and five others were unreduced, which gives exit code 3 by itself. The new rule had not fired either:
 the race has three types of anomaly, and each is compared alone. So that rule catches only large increases in long campaigns, and only its tests show it.
 
