@@ -5,6 +5,7 @@
 .set now, base-0x1000
 .set wall, base-0x1000+8
 .set budget, base-0x1000+16
+.set processor, base-0x1000+96
 
 # Clocks 0, 1 and 4 to 7. Other clocks, and a read after the budget has ended, make the system call.
 clock_gettime:
@@ -65,15 +66,10 @@ time:
  mov [rdi],rax
 6: ret
 
+# The later entry points have fixed offsets.
 getcpu:
- xor eax,eax
- test rdi,rdi
- jz 7f
- mov [rdi],eax
-7: test rsi,rsi
- jz 8f
- mov [rsi],eax
-8: ret
+ jmp read_processor
+.org getcpu+17,0xcc
 
 cpuid_instruction:
  cpuid
@@ -175,3 +171,14 @@ futex_call:
   xor eax,eax
   add r11,2
   jmp r11
+
+read_processor:
+ mov eax,[rip+processor]
+ test rdi,rdi
+ jz 7f
+ mov [rdi],eax
+7: xor eax,eax
+ test rsi,rsi
+ jz 8f
+ mov [rsi],eax
+8: ret

@@ -254,6 +254,7 @@ final class Supervisor implements AutoCloseable {
     spinDetector.resetProbes();
     siteTraps.prepareThread(thread);
     machine.sharedPage.storeTime(thread.process.node.clock);
+    machine.sharedPage.storeProcessor(thread.getProcessor());
     machine.socketBuffer.publishSocket(thread);
     runToSchedulingPoint(thread);
     siteTraps.finishRun(thread);

@@ -281,6 +281,18 @@ class StartCrashTest {
   }
 
   @Test
+  void pinnedProcessRunsOnItsProcessor() throws Exception {
+    String script =
+        "import ctypes, os; print(ctypes.CDLL(None).sched_getcpu(), *os.sched_getaffinity(0))";
+
+    assertThat(
+            listSandboxedOutputs(
+                "taskset -c 2,3 sh -c 'python3 -S -c \"%s\"; true'".formatted(script),
+                IntStream.of(SandboxSteps.deriveSeed(1, true, false))))
+        .allMatch(log -> log.startsWith("2 2 3\n"));
+  }
+
+  @Test
   void startsOfOlderFormatsKeepTheirProcessIdsAndAccessTimes() throws Exception {
     assertThat(
             listSandboxedOutputs(

@@ -32,6 +32,7 @@ import isofarm.sandbox.linux.Tracer;
 import isofarm.sandbox.namespace.InitProcess;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** The calls that describe the machine or a process's share of it. They give fixed answers. */
 final class MachineCalls {
@@ -49,16 +50,16 @@ final class MachineCalls {
   void registerHandlers(CallTable table) {
     table.addHandler(MachineCalls::getRandomBytes, GETRANDOM);
     table.addHandler(this::getAffinity, SCHED_GETAFFINITY);
+    table.addHandler(this::setAffinity, SCHED_SETAFFINITY);
     table.addHandler(MachineCalls::getSystemInformation, SYSINFO);
     table.addHandler(thread -> writeZeros(thread, 1, RUSAGE_SIZE), GETRUSAGE);
-    table.addHandler(thread -> writeZeros(thread, 0, 4) + writeZeros(thread, 1, 4), GETCPU);
+    table.addHandler(MachineCalls::getProcessor, GETCPU);
     table.addHandler(thread -> writeZeros(thread, 1, 4), SCHED_GETPARAM);
     table.addHandler(MachineCalls::getResidentPages, MINCORE);
     table.addHandler(thread -> DEFAULT_PRIORITY, GETPRIORITY);
     table.addHandler(
         thread -> 0,
         SCHED_YIELD,
-        SCHED_SETAFFINITY,
         SETPRIORITY,
         SCHED_SETSCHEDULER,
         SCHED_GETSCHEDULER,
@@ -101,8 +102,37 @@ final class MachineCalls {
     if (thread.getIntArgument(1) < Long.BYTES) {
       return -EINVAL;
     }
-    thread.memory.writeLongs(thread.getArgument(2), -1L >>> (Long.SIZE - machine.cpuCount));
+    thread.memory.writeLongs(
+        thread.getArgument(2), findSubject(thread).affinityMask & getMachineMask());
     return Long.BYTES;
+  }
+
+  /** A mask that names only processors of the host succeeds without an effect. */
+  private long setAffinity(GuestThread thread) {
+    if (machine.cpuCount > 1 && thread.getIntArgument(1) >= Long.BYTES) {
+      long mask = thread.memory.readLong(thread.getArgument(2)) & getMachineMask();
+      if (mask != 0) {
+        findSubject(thread).affinityMask = mask;
+      }
+    }
+    return 0;
+  }
+
+  private long getMachineMask() {
+    return -1L >>> (Long.SIZE - machine.cpuCount);
+  }
+
+  /** Returns the thread that the first argument names, or else {@code caller}. */
+  private GuestThread findSubject(GuestThread caller) {
+    return Objects.requireNonNullElse(
+        machine.processes.findThread(caller.getIntArgument(0)), caller);
+  }
+
+  private static long getProcessor(GuestThread thread) {
+    if (thread.getArgument(0) != 0) {
+      thread.memory.writeInt(thread.getArgument(0), thread.getProcessor());
+    }
+    return writeZeros(thread, 1, Integer.BYTES);
   }
 
   private static long getSystemInformation(GuestThread thread) {

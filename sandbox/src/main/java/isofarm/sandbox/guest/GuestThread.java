@@ -26,6 +26,9 @@ public final class GuestThread extends Task {
   /** The thread id in the instance's namespace. */
   public final int tid;
 
+  /** The processors that sched_setaffinity has allowed. At least one of them exists. */
+  public long affinityMask = -1L;
+
   /** The thread has entered a system call that has no result yet. */
   public boolean hasPendingCall;
 
@@ -231,5 +234,10 @@ public final class GuestThread extends Task {
 
   long createChildKey() {
     return Choices.combineKeys(key, childCount++);
+  }
+
+  /** Returns the processor on which the thread appears to run. */
+  public int getProcessor() {
+    return Long.numberOfTrailingZeros(affinityMask);
   }
 }

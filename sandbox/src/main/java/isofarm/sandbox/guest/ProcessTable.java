@@ -64,7 +64,9 @@ public final class ProcessTable {
     int tid = ProcFiles.readGuestTid(tracee.hostTid);
     GuestProcess process =
         isThread ? parent.process : addProcess(parent.process.node, tracee, tid, parent.process);
-    return addThread(process, tracee, tid, parent.createChildKey());
+    GuestThread child = addThread(process, tracee, tid, parent.createChildKey());
+    child.affinityMask = parent.affinityMask;
+    return child;
   }
 
   private GuestProcess addProcess(

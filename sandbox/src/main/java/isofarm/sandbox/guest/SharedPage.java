@@ -38,6 +38,7 @@ public final class SharedPage {
   private static final int TIME_OFFSET = 0;
   private static final int WALL_OFFSET = 8;
   private static final int BUDGET_OFFSET = 16;
+  private static final int PROCESSOR_OFFSET = 96;
   private static final int SCRATCH_OFFSET = 0x100;
   private static final int CODE_OFFSET = 0x1000;
   private static final int DISPLACED_CODE_OFFSET = 0x1f00;
@@ -95,8 +96,8 @@ public final class SharedPage {
       "83ff0777448d47fe83f801763c48ff0dfcefffff7833488305e2efffff32488b05dbefffff85ff740583"
           + "ff057507480305d3efffff31d2b900ca9a3b48f7f14889064889560831c0c3b8e40000000f05c34885f6"
           + "740748c706000000004885ff741c4889fe31ffe894ffffff488b460831d2b9e803000048f7f148894608"
-          + "31c0c3574883ec104889e631ffe870ffffff585a5f4885ff7403488907c331c04885ff740289074885f6"
-          + "74028906c30fa23dca0000000f84020100003b3d58efffff0f85f30000004885d20f84ea000000488935"
+          + "31c0c3574883ec104889e631ffe870ffffff585a5f4885ff7403488907c3e959010000cccccccccccccc"
+          + "cccccccccc0fa23dca0000000f84020100003b3d58efffff0f85f30000004885d20f84ea000000488935"
           + "72efffff48893d73efffff85c0745e83f82d744b83f801741683f82c0f85c500000041f7c2bf3fffff0f"
           + "85b8000000483b1530efffff0f87ab000000488d3debae00004889d1f3a448c70513efffff0000000048"
           + "891514efffff4889d0eb7641f7c2bfffffff757f4d85c0757a488b0deaeeffff482b0ddbeeffff743148"
@@ -104,7 +105,7 @@ public final class SharedPage {
           + "aaeeffffeb2731c985c0410f45ca0b0d8eeeffff850d8ceeffff7423c70580eeffff0000000048c7c0f5"
           + "ffffff4983c302488b3596eeffff488b3d97eeffff41ffe381fe8100000075f540f6c70375ef89f8c1e8"
           + "0a31f825fc0f0000488d0d235e0000833c0100b8ca00000075d148ff0d21eeffff78c831c04983c30241"
-          + "ffe3";
+          + "ffe38b0560eeffff4885ff7402890731c04885f674028906c3";
 
   private static final Map<String, Integer> FUNCTION_OFFSETS =
       Map.of("clock_gettime", 0, "gettimeofday", 0x51, "time", 0x81, "getcpu", 0x9c);
@@ -201,6 +202,11 @@ public final class SharedPage {
     Objects.checkFromIndexSize(0, bytes.length, SCRATCH_SIZE);
     mapping.put(SCRATCH_OFFSET, bytes);
     return SCRATCH_ADDRESS;
+  }
+
+  /** Sets the result of getcpu in the vDSO. */
+  public void storeProcessor(int processor) {
+    mapping.putInt(PROCESSOR_OFFSET, processor);
   }
 
   public void putDisplacedCode(byte[] code) {
