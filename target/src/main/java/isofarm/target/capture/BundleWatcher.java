@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -29,8 +31,8 @@ public final class BundleWatcher {
   private final Path originalRoot;
   private final ReentrantLock lock = new ReentrantLock();
 
-  /** By relative path, the change time at which the original was equal to its copy. */
-  private final Map<Path, Object> verifiedChangeTimes = new HashMap<>();
+  /** By relative path, the change time at which the original was equal to its copy, or checked. */
+  private final Map<Path, Optional<Object>> verifiedChangeTimes = new HashMap<>();
 
   private List<Path> watchedPaths = List.of();
   private long nextCheckNanos = System.nanoTime();
@@ -53,10 +55,28 @@ public final class BundleWatcher {
     if (Files.isDirectory(bundle)) {
       watcher.watchedPaths = listFiles(copyRoot).map(copyRoot::relativize).toList();
       if (watcher.hasDifference()) {
-        watcher.watchedPaths = EscapeCheck.checkBundle(unpacked, bundle, limit);
+        watcher.selectWatchedPaths(unpacked, limit);
       }
     }
     return watcher;
+  }
+
+  /**
+   * A start can fail on a directory that is half rebuilt. It is then repeated once a deleted file
+   * returns or code changes. Other data is not watched, since a log changes for ever.
+   */
+  private void selectWatchedPaths(TargetSpec unpacked, InstanceLimit limit)
+      throws IOException, InterruptedException {
+    List<Path> fallbackPaths = new ArrayList<>();
+    for (Path path : watchedPaths) {
+      Optional<Object> changeTime = findChangeTime(path);
+      if (changeTime.isEmpty() || FileKinds.isCode(copyRoot.resolve(path))) {
+        verifiedChangeTimes.put(path, changeTime);
+        fallbackPaths.add(path);
+      }
+    }
+    watchedPaths =
+        EscapeCheck.checkTestedBundle(unpacked, originalRoot, limit).orElse(fallbackPaths);
   }
 
   /** Unlike {@link Files#walk}, this tolerates the files that running instances delete. */
@@ -94,11 +114,10 @@ public final class BundleWatcher {
   }
 
   private boolean differsFromCopy(Path path) {
-    Path original = originalRoot.resolve(path);
+    Optional<Object> changeTime = findChangeTime(path);
     try {
-      Object changeTime = Files.getAttribute(original, "unix:ctime");
       if (!changeTime.equals(verifiedChangeTimes.get(path))) {
-        if (Files.mismatch(original, copyRoot.resolve(path)) >= 0) {
+        if (Files.mismatch(originalRoot.resolve(path), copyRoot.resolve(path)) >= 0) {
           return true;
         }
         verifiedChangeTimes.put(path, changeTime);
@@ -106,6 +125,15 @@ public final class BundleWatcher {
       return false;
     } catch (IOException e) {
       return true;
+    }
+  }
+
+  /** Returns nothing if the original of {@code path} is missing. */
+  private Optional<Object> findChangeTime(Path path) {
+    try {
+      return Optional.of(Files.getAttribute(originalRoot.resolve(path), "unix:ctime"));
+    } catch (IOException e) {
+      return Optional.empty();
     }
   }
 }

@@ -423,6 +423,55 @@ class ImplicitBundleTest {
   }
 
   @Test
+  void logThatTheCommandNamesButDoesNotOpenKeepsATestedBundleValid() throws Exception {
+    writeFile("conflicts.log", "first\n");
+    writeFile("start.sh", "exec python3 lib/server.py $1 --log=" + project + "/conflicts.log\n");
+    TargetSpec unpacked = unpackProject();
+    writeFile("conflicts.log", "first\nsecond\n");
+    BundleWatcher watcher = watchProject(unpacked);
+
+    writeFile("conflicts.log", "first\nsecond\nthird\n");
+
+    assertThat(watcher.hasChangedFiles()).isFalse();
+    // A stored build must not get a newer build's version of a file that it may read later.
+    assertThatThrownBy(() -> EscapeCheck.checkBundle(unpacked, project, new InstanceLimit(1)))
+        .hasMessageContaining("conflicts.log");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void testedBundleThatReadsChangedOrDeletedDataIsRefused(boolean isDeleted) throws Exception {
+    writeFile("a.tbl", "old");
+    writeFile("start.sh", "cat " + project + "/a.tbl; exec python3 lib/server.py $1\n");
+    TargetSpec unpacked = unpackProject();
+
+    writeFile("a.tbl", "new");
+    if (isDeleted) {
+      Files.delete(project.resolve("a.tbl"));
+    }
+
+    assertThatThrownBy(() -> watchProject(unpacked)).hasMessageContaining("a.tbl");
+  }
+
+  /** Without the original, the target either reads its own copy or does not start. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cat a.tbl", "exit 1"})
+  void deletedOriginalStaysWatched(String fallback) throws Exception {
+    writeFile("a.tbl", "old");
+    writeFile(
+        "start.sh",
+        "cat %s/a.tbl || %s; exec python3 lib/server.py $1\n".formatted(project, fallback));
+    TargetSpec unpacked = unpackProject();
+    Files.delete(project.resolve("a.tbl"));
+    BundleWatcher watcher = watchProject(unpacked);
+    assertThat(watcher.hasChangedFiles()).isFalse();
+
+    writeFile("a.tbl", "new");
+
+    awaitChange(watcher);
+  }
+
+  @Test
   @ExpectedToFail(value = "unrecorded-input", withExceptions = AssertionError.class)
   void bundleThatRunsAChangedProgramOutsideItIsRefused() throws Exception {
     Path outside = Files.move(project.resolve("lib"), root.resolve("outside"));
