@@ -401,7 +401,13 @@ public final class CoordinatorClient implements WorkerApi, ReportSource {
   public void restoreBackup(Path file) throws IOException, InterruptedException {
     // The first request finds the leader, so that the archive is sent only once.
     listCampaigns();
-    send(createRestoreCall(file), Boolean.class);
+    Call call = createRestoreCall(file);
+    try {
+      send(call, Boolean.class);
+    } catch (CoordinatorUnavailableException e) {
+      // One attempt can outlast the retry timeout, and only this call has the restore's id.
+      send(call, Boolean.class);
+    }
   }
 
   static Call createRestoreCall(Path file) throws IOException {

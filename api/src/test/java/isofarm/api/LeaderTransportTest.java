@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -134,7 +135,7 @@ class LeaderTransportTest {
   private URI startServer(HttpHandler handler) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(CALL.path(), handler);
+    server.createContext("/", handler);
     server.start();
     servers.add(server);
     return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
@@ -158,5 +159,37 @@ class LeaderTransportTest {
 
     assertThat(CoordinatorClient.createRestoreCall(file).computeTimeout())
         .isGreaterThan(Duration.ofSeconds(1000));
+  }
+
+  /** With a retry timeout of zero, every attempt outlasts it. */
+  @Test
+  void restoreThatFailsAfterTheRetryTimeoutIsRepeatedWithItsId(@TempDir Path directory)
+      throws Exception {
+    Path file = directory.resolve("backup.zip");
+    try (ZipOutputStream archive = new ZipOutputStream(Files.newOutputStream(file))) {
+      archive.putNextEntry(new ZipEntry("state"));
+    }
+    List<String> queries = new CopyOnWriteArrayList<>();
+    URI endpoint =
+        startServer(
+            exchange -> {
+              exchange.getRequestBody().readAllBytes();
+              if (!exchange.getRequestMethod().equals("PUT")) {
+                sendReply(exchange, "[]");
+                return;
+              }
+              queries.add(exchange.getRequestURI().getQuery());
+              if (queries.size() == 1) {
+                exchange.close();
+              } else {
+                sendReply(exchange, "true");
+              }
+            });
+
+    new CoordinatorClient(List.of(endpoint), "token", null)
+        .withRetryTimeout(Duration.ZERO)
+        .restoreBackup(file);
+
+    assertThat(queries).hasSize(2).containsOnly(queries.get(0));
   }
 }
