@@ -1,13 +1,12 @@
 package isofarm.coordinator.command;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import isofarm.api.report.CampaignSummary;
 import isofarm.verdict.FailOn;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blobs that hold an ended campaign.
@@ -16,14 +15,18 @@ import java.util.stream.Stream;
  * @param packHashes ZIP files with the blobs of the campaign's findings, each named by its hash
  * @param summary the campaign's entry in the list of campaigns
  * @param rejectedGroupIds the groups for which {@code any} and {@code introduced} fail the
- *     campaign's build, which a later campaign can test again. Empty before format 6
+ *     campaign's build, which a later campaign can test again. Null before format 6
  */
 public record ArchiveRef(
     String stateHash,
     List<String> packHashes,
     CampaignSummary summary,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<FailOn, List<String>> rejectedGroupIds) {
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Map<FailOn, List<String>> rejectedGroupIds) {
+  public List<String> listRejectedGroupIds(FailOn failOn) {
+    return rejectedGroupIds == null ? List.of() : rejectedGroupIds.getOrDefault(failOn, List.of());
+  }
+
   /** Returns which of {@code packCount} packs holds the blob {@code hash}. */
   public static int computePackIndex(String hash, int packCount) {
     return Integer.parseInt(hash.substring(0, 6), 16) % packCount;

@@ -132,7 +132,7 @@ public final class ArchiveStore {
 
   /** The other values of {@code --fail-on} fail only once for each bug. */
   private static Map<FailOn, List<String>> listRejectedGroupIds(
-      CampaignReport report, @Nullable ArchiveRef previous) {
+      CampaignReport report, ArchivedState copy, @Nullable ArchiveRef previous) {
     Map<FailOn, List<String>> idsByRule = new EnumMap<>(FailOn.class);
     for (FailOn failOn : List.of(FailOn.ANY, FailOn.INTRODUCED)) {
       Set<String> ids = new LinkedHashSet<>();
@@ -143,7 +143,10 @@ public final class ArchiveStore {
       if (previous != null
           && report.buildDecisions().stream()
               .anyMatch(each -> each.failOn() == failOn && each.status() == ExitStatus.FAILED)) {
-        ids.addAll(previous.rejectedGroupIds().getOrDefault(failOn, List.of()));
+        ids.addAll(
+            previous.rejectedGroupIds() == null
+                ? copy.listDeletedFailureGroupIds(failOn)
+                : previous.listRejectedGroupIds(failOn));
       }
       if (!ids.isEmpty()) {
         idsByRule.put(failOn, List.copyOf(ids));
@@ -170,7 +173,7 @@ public final class ArchiveStore {
             stageState(copy, previous),
             packHashes,
             summary,
-            listRejectedGroupIds(report, previous));
+            listRejectedGroupIds(report, copy, previous));
     Optional<Pruning> pruning =
         previous == null ? copy.pruneAndVerify() : Optional.of(Pruning.NONE);
     if (pruning.isEmpty()) {

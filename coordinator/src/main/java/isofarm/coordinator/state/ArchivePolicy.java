@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a campaign is archived, and copies what its archive needs from the live state. */
@@ -39,11 +40,19 @@ public final class ArchivePolicy {
     this.state = state;
   }
 
-  /** Returns the oldest campaign whose archive is due or outdated. */
+  /** Returns a campaign whose rejections are needed, or the oldest that is due or outdated. */
   public Optional<Extract> extractDueCampaign(Set<String> skippedIds) {
     Map<String, Integer> laterCounts = new HashMap<>();
     Instant oldestEnd = state.clock.getWallTime().minus(MAX_AGE);
-    CampaignRecord due = null;
+    CampaignRecord due =
+        state.listActiveCampaigns().stream()
+            .flatMap(active -> streamArchivesWithoutRejections(state, active))
+            .filter(each -> !skippedIds.contains(each.getId()))
+            .findFirst()
+            .orElse(null);
+    if (due != null) {
+      return Optional.of(extractCampaign(due));
+    }
     for (int index = state.campaigns.size() - 1; index >= 0; index--) {
       CampaignRecord campaign = state.campaigns.get(index);
       if (campaign.endedAt != null) {
@@ -58,6 +67,17 @@ public final class ArchivePolicy {
       }
     }
     return Optional.ofNullable(due).map(this::extractCampaign);
+  }
+
+  /**
+   * Returns the campaigns of the build of {@code tested} that were archived in format 5. Only a new
+   * archive shows whether they have rejected it.
+   */
+  static Stream<CampaignRecord> streamArchivesWithoutRejections(
+      FarmState state, CampaignRecord tested) {
+    return state.listCampaigns(tested.getSeriesName()).stream()
+        .filter(each -> each.archive != null && each.archive.rejectedGroupIds() == null)
+        .filter(each -> !each.isConverted && each.getBuildId().equals(tested.getBuildId()));
   }
 
   /** Returns nothing unless the campaign is archived. */

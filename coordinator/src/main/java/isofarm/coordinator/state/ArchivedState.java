@@ -3,6 +3,8 @@ package isofarm.coordinator.state;
 import isofarm.api.report.GroupSummary;
 import isofarm.coordinator.command.Pruning;
 import isofarm.coordinator.command.WaiverRecord;
+import isofarm.verdict.ExitStatus;
+import isofarm.verdict.FailOn;
 import isofarm.verdict.Waiver;
 import java.io.IOException;
 import java.util.Arrays;
@@ -67,6 +69,20 @@ public final class ArchivedState {
 
   public StateView getView() {
     return new StateView(state);
+  }
+
+  /** Returns the groups of the deleted findings for which {@code failOn} fails the build. */
+  public List<String> listDeletedFailureGroupIds(FailOn failOn) {
+    Set<String> failingIds =
+        state.getGate(campaign).gate.listDeletedFailures(failOn).stream()
+            .filter(verdict -> verdict.decideExit(failOn) == ExitStatus.FAILED)
+            .map(verdict -> verdict.finding().id())
+            .collect(Collectors.toSet());
+    return state.campaigns.stream()
+        .flatMap(each -> each.deletedFindings.stream())
+        .filter(deleted -> failingIds.contains(deleted.facts().id()))
+        .map(DeletedFinding::groupId)
+        .toList();
   }
 
   public byte[] encodeSnapshot() {

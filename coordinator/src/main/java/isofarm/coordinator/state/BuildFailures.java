@@ -77,7 +77,7 @@ final class BuildFailures {
     if (archive == null || (failOn == FailOn.INTRODUCED && isAccepted())) {
       return Optional.empty();
     }
-    return archive.rejectedGroupIds().getOrDefault(failOn, List.of()).stream()
+    return archive.listRejectedGroupIds(failOn).stream()
         .flatMap(id -> listPresentGroupIds(id, earlier).stream())
         .filter(id -> result.findGroup(id).filter(GroupVerdict::isFailing).isEmpty())
         .filter(id -> result.findGroup(id).filter(group -> isRefuted(group, earlier)).isEmpty())

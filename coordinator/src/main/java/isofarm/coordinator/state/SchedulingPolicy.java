@@ -31,6 +31,8 @@ import java.util.stream.Stream;
 
 /** Derives the leader's {@link JobQueue} and its instructions to workers from the state. */
 public final class SchedulingPolicy {
+  private static final long ARCHIVE_TIMEOUT_SECONDS = 60;
+
   /** A worker whose sandbox has failed may try it again after each this many seeds. */
   private static final int SANDBOX_RETRY_PERIOD = 8;
 
@@ -255,7 +257,17 @@ public final class SchedulingPolicy {
         && (!campaign.header.submission().queued()
             || campaign.header.index() == state.activeIndexes.first())
         && state.listCampaigns(campaign.getSeriesName()).stream()
-            .noneMatch(this::expectsAcknowledgement);
+            .noneMatch(this::expectsAcknowledgement)
+        && !awaitsArchivedRejections(campaign);
+  }
+
+  /** A short campaign could end before the archiver's next pass. A lost archive never returns. */
+  private boolean awaitsArchivedRejections(CampaignRecord campaign) {
+    return state
+            .clock
+            .getWallTime()
+            .isBefore(campaign.header.submittedAt().plusSeconds(ARCHIVE_TIMEOUT_SECONDS))
+        && ArchivePolicy.streamArchivesWithoutRejections(state, campaign).findAny().isPresent();
   }
 
   private boolean expectsAcknowledgement(CampaignRecord campaign) {

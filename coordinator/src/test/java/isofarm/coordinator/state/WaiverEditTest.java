@@ -2,6 +2,7 @@ package isofarm.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import isofarm.api.campaign.CampaignState;
 import isofarm.api.campaign.GroupEdit;
 import isofarm.api.report.GroupSummary;
 import isofarm.api.work.BaselineResult;
@@ -11,6 +12,7 @@ import isofarm.api.work.Verdict;
 import isofarm.config.Campaign;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.TargetSpec;
+import isofarm.coordinator.command.ArchiveRef;
 import isofarm.coordinator.command.Command;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
@@ -275,6 +277,59 @@ class WaiverEditTest {
 
     assertThat(archiving.computeExitCode(FailOn.ANY)).isEqualTo(expected);
     assertThat(archiving.getFirstGroup().status().isFailing()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none,1", "deletion,1", "muting,0"})
+  void rejectionInAnArchiveOfFormat5CountsOnARetryOfItsBuild(
+      String edit, int expected, @TempDir Path directory) {
+    NightDriver archiving = new NightDriver(new FarmDriver(directory));
+    String rejectedHash = archiveNightsInFormat5(archiving);
+    if (edit.equals("muting")) {
+      archiving.editGroup("g1", new GroupEdit.Mute(true));
+    } else if (edit.equals("deletion")) {
+      archiving.farm.deleteFinding(
+          archiving.farm.machine.readState(view -> view.state.getCampaign("c1").findingIds.get(0)));
+    }
+
+    archiving.startNight(rejectedHash);
+    assertThat(archiving.getReport().summary().state()).isEqualTo(CampaignState.QUEUED);
+    archiving.farm.coordinator.archiveDueCampaigns();
+    archiving.farm.startCampaigns();
+    archiving.reportAllRetests(Verdict.ABSENT);
+
+    assertThat(archiving.computeExitCode(FailOn.ANY)).isEqualTo(expected);
+  }
+
+  @Test
+  void campaignStartsAlthoughAnArchiveOfFormat5IsNeverRewritten(@TempDir Path directory) {
+    NightDriver archiving = new NightDriver(new FarmDriver(directory));
+    archiving.startNight(archiveNightsInFormat5(archiving));
+
+    archiving.farm.advanceSeconds(61);
+    archiving.farm.startCampaigns();
+
+    assertThat(archiving.getReport().summary().state()).isNotEqualTo(CampaignState.QUEUED);
+  }
+
+  /** Returns the hash of a rejected build, whose failing retest has left memory. */
+  private static String archiveNightsInFormat5(NightDriver archiving) {
+    List<String> hashes = Stream.generate(archiving.farm::createHash).limit(30).toList();
+    archiving.startNight(hashes.get(0));
+    archiving.farm.publishCase("c1", "a", "key");
+    for (String hash : hashes.subList(1, hashes.size())) {
+      archiving.startNight(hash);
+      archiving.reportAllRetests(Verdict.REPRODUCED);
+      archiving.farm.coordinator.archiveDueCampaigns();
+    }
+    for (CampaignRecord each : archiving.farm.machine.readState(view -> view.state.campaigns)) {
+      ArchiveRef archive = each.archive;
+      if (archive != null) {
+        each.archive =
+            new ArchiveRef(archive.stateHash(), archive.packHashes(), archive.summary(), null);
+      }
+    }
+    return hashes.get(5);
   }
 
   @Test
