@@ -9,10 +9,9 @@
 - **Result:** The changed option exits with 3 instead of 0. An unchanged option beside an accepted lost update still exits with 0. Both first nights ran on 4024f1f8.
 - **Regression:** The doubt first arose from any variable that the tested command lacks. A named baseline has its own variables, so a password beside `--sort-key=id` gave exit code 3 for each bug of the baseline. A model tester found that.
   Only the variable names and the option names of format 5 count now (`SecretsTest.onlyABuildOfFormat5MayInheritAMode`).
-- **Longer values:** `--fencing-token=best-effort` is kept out of `--out` like a credential, and so had the old variable and the old build id. A value of words or digits now gets the variable with the suffix `_OPTION`, which that release never wrote.
-  The builds then differ, and the same doubt applies. It now also covers a variable of `env`, such as `FENCING_TOKEN`, which has no number.
-  On the real programs, `strictest-mode` became `best-effort`, which added a write skew. With four seeds a night, the exit code went from 0 to 3, and stayed 0 for an unchanged value.
-- **Cost:** A campaign whose real token consists of words gets another build id after the upgrade, and exit code 3 for an old bug that the accepted campaign missed, until a newer build is accepted. The suffix shows that the token has that form.
-- **Left:** A mode that looks like a random token, such as `x86v2relaxed`. Doubting it would give that cost to every upgraded campaign with a real token.
-- **Tests:** `CompareTaskTest.buildWithAnUnrecordedModeHasOnlyTheBugsThatItsCampaignFound`, `SecretsTest.buildOfFormat5MayInheritAnyValueWithTheFormOfAMode`, and `buildOfFormat5MayInheritAModeWithTheFormOfAToken`, which is expected to fail.
-  They replace `CredentialVariablesTest.buildOfThePreviousReleaseDoesNotGetAChangedValue`, which demanded that the variable be withheld; the options above show why it cannot be.
+- **Longer values, reverted:** `--fencing-token=best-effort` is kept out of `--out` like a credential, and so has the old variable and the old build id. A value of words or digits got the variable with the suffix `_OPTION`, so that the same doubt applied.
+  On the real programs, a change from `strictest-mode` to `best-effort` that added a write skew then exited with 3 instead of 0. But the suffix [changed the id of unchanged builds](bug-upgrade-changes-build-id.md), and was removed.
+  The doubt about a short value in `env`, such as `FENCING_TOKEN`, came with that change and stays.
+- **Cost:** The first `run` after an upgrade can exit with 3 if a short option has changed.
+- **Left:** A value of over eight letters.
+- **Tests:** `CompareTaskTest.buildWithAnUnrecordedModeHasOnlyTheBugsThatItsCampaignFound`, `SecretsTest.buildOfFormat5MayInheritAShortMode`, and `buildOfFormat5MayInheritALongMode`, which is expected to fail.

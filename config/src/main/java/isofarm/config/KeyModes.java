@@ -41,11 +41,6 @@ final class KeyModes {
     return AMBIGUOUS_NAME.matcher(label).matches() || isDataKeyName(label);
   }
 
-  /** Returns whether {@code value} has the form of a mode that is too long to be stored. */
-  static boolean mayBeMode(String label, String value) {
-    return isAmbiguousName(label) && DATA_KEY_VALUE.matcher(value).matches();
-  }
-
   /** {@code label} is the key of {@code value}, or the text that precedes it. */
   static boolean isMode(String label, String value) {
     return isAmbiguousName(label)

@@ -37,12 +37,6 @@ public final class Secrets {
   private static final String NUMBERED_PREFIX = "ISOFARM_CREDENTIAL_";
   private static final String KEY_PREFIX = NUMBERED_PREFIX + "KEY_";
   private static final Pattern FORMAT_5_VARIABLE = Pattern.compile(NUMBERED_PREFIX + "\\d+");
-
-  /** Marks the variable of a value that {@link KeyModes#mayBeMode}. Format 5 had no such mark. */
-  private static final String OPTION_SUFFIX = "_OPTION";
-
-  private static final Pattern OPTION_REFERENCE =
-      Pattern.compile("\\{secret:(\\w+)" + OPTION_SUFFIX + "(?:_V\\d+)?}");
   private static final String UNAMBIGUOUS_KEY_LABEL = "auth-key";
 
   /** These names have their own numbers, so that stored references of format 5 keep theirs. */
@@ -129,9 +123,6 @@ public final class Secrets {
   /** The variables whose value is one of the {@link KeyModes}. */
   private final Set<String> modeVariables = new HashSet<>();
 
-  /** The variables that format 5 also had, and whose value {@link KeyModes#mayBeMode}. */
-  private final Set<String> optionVariables = new HashSet<>();
-
   /** The variables whose label matches {@link #KEY_NAME}, which format 5 did not count. */
   private final Set<String> keyVariables = new HashSet<>();
 
@@ -186,12 +177,7 @@ public final class Secrets {
     Map<String, String> texts = new HashMap<>();
     secrets.values.forEach(
         (name, value) -> {
-          // A build of format 5 needs the unmarked variable, whatever the value is.
-          String variable = defineVariable.apply(name, value);
-          if (secrets.optionVariables.contains(name)) {
-            variable = defineVariable.apply(name + OPTION_SUFFIX, value);
-          }
-          String reference = "{secret:" + variable + "}";
+          String reference = "{secret:" + defineVariable.apply(name, value) + "}";
           texts.put(name, secrets.modeVariables.contains(name) ? value : reference);
         });
     return mapFields(
@@ -233,7 +219,6 @@ public final class Secrets {
     String testedText = tested.toString();
     Set<String> variables = new HashSet<>(secrets.modeVariables);
     variables.removeAll(secrets.keyVariables);
-    OPTION_REFERENCE.matcher(testedText).results().forEach(match -> variables.add(match.group(1)));
     // The number of a credential depends on the other options, but the name of a variable does not.
     return !variables.isEmpty()
         && REFERENCE
@@ -515,8 +500,6 @@ public final class Secrets {
     }
     if (KeyModes.isMode(label, value)) {
       modeVariables.add(variablePrefix + name);
-    } else if (KeyModes.mayBeMode(label, value) && !keyVariables.contains(variablePrefix + name)) {
-      optionVariables.add(variablePrefix + name);
     }
     return "{secret:" + variablePrefix + name + "}";
   }

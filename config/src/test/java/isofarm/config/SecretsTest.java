@@ -170,14 +170,8 @@ class SecretsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "off, true",
-    "best-effort, true",
-    "unchecked, true",
-    "30000, true",
-    "KqZvXpL7Tw0r, false"
-  })
-  void buildOfFormat5MayInheritAnyValueWithTheFormOfAMode(String value, boolean expected) {
+  @CsvSource({"off, true", "KqZvXpL7Tw0r, false"})
+  void buildOfFormat5MayInheritAShortMode(String value, boolean expected) {
     assertThat(List.of("--fencing-token=", "FENCING_TOKEN"))
         .allSatisfy(name -> assertThat(mayInheritValue(name, value)).isEqualTo(expected));
   }
@@ -186,8 +180,26 @@ class SecretsTest {
   @ExpectedToFail(
       value = "upgrade-gives-accepted-build-new-value",
       withExceptions = AssertionError.class)
-  void buildOfFormat5MayInheritAModeWithTheFormOfAToken() {
-    assertThat(mayInheritValue("--fencing-token=", "x86v2relaxed")).isTrue();
+  void buildOfFormat5MayInheritALongMode() {
+    assertThat(mayInheritValue("--fencing-token=", "best-effort")).isTrue();
+  }
+
+  /** The stored target determines the build's id, under which its rejections count. */
+  @ParameterizedTest
+  @ValueSource(strings = {"test-cluster", "30000", "KqZvXpL7Tw0r"})
+  void targetWithATokenIsStoredAsInFormat5(String value) {
+    TargetSpec target =
+        TargetSpec.forCommand(List.of("server", "--token=" + value))
+            .withEnvironment(Map.of("CLUSTER_TOKEN", value));
+
+    assertThat(Secrets.moveCredentials(target, "", (name, text) -> name))
+        .isEqualTo(Secrets.moveCredentials(target, "", new HashMap<>()));
+  }
+
+  @Test
+  @ExpectedToFail(value = "upgrade-changes-build-id", withExceptions = AssertionError.class)
+  void targetWithAShortModeIsStoredAsInFormat5() {
+    targetWithATokenIsStoredAsInFormat5("strict");
   }
 
   /** {@code name} is an option, or else a variable of {@code env}. */
