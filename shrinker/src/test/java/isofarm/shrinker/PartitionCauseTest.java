@@ -25,7 +25,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Classifies stale reads of a scripted replica that a partition separates from its primary. */
+/**
+ * Classifies stale reads of a scripted replica that a partition or a kill separates from its
+ * primary.
+ */
 class PartitionCauseTest {
   private static final String WRITER = "1 BEGIN; 1 PUT x 1; 1 COMMIT; ";
   private static final String REUSING_READER =
@@ -34,10 +37,13 @@ class PartitionCauseTest {
       WRITER + "stall; 2 BEGIN; sleep; reset; 2 GET x; 2 COMMIT";
 
   private enum Defect {
-    /** A BEGIN in a partition takes an empty snapshot, at once in a used session, or in 1 s. */
+    /**
+     * A BEGIN in a partition takes an empty snapshot, at once in a used session, or in 1 s. After a
+     * kill it does so at once, until the primary has recovered.
+     */
     STALE_SNAPSHOT,
     STALE_SNAPSHOT_OF_USED_SESSION,
-    /** A partition loses the earlier commits for good. */
+    /** A fault loses the earlier commits for good. */
     LOST_COMMIT
   }
 
@@ -65,6 +71,24 @@ class PartitionCauseTest {
         .isEqualTo("wrong-version+unreachable-node");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "kill; start"})
+  void staleSnapshotHasOneKeyUntilThePrimaryHasRecovered(String faults) throws Exception {
+    String script = WRITER + faults + "; connect; 2 BEGIN; 2 GET x; 2 COMMIT";
+
+    assertThat(computeKey(script, Defect.STALE_SNAPSHOT))
+        .isEqualTo("wrong-version+fault:kill+read-during-fault");
+    assertThat(computeKey(script, Defect.LOST_COMMIT)).isEqualTo("wrong-version+fault:kill");
+  }
+
+  /** The session's request waits for the start of its own node. */
+  @Test
+  void readOnTheRestartedNodeIsNotDuringTheFault() throws Exception {
+    assertThat(
+            computeKey(WRITER + "kill; start; 2 BEGIN; 2 GET x; 2 COMMIT", Defect.STALE_SNAPSHOT))
+        .isEqualTo("wrong-version+fault:kill");
+  }
+
   private static String computeKey(String script, Defect defect) throws InterruptedException {
     ConsistencyModel model = ConsistencyModel.STRICT_SERIALIZABLE;
     List<Step> history = replaySchedule(parseSchedule(script), defect).steps();
@@ -85,6 +109,9 @@ class PartitionCauseTest {
           switch (statement) {
             case "stall" -> new Step(0, new Action.Stall(1, 2, 0), Reply.OK, 0);
             case "reset" -> new Step(0, new Action.Reset(1, 2), Reply.OK, 0);
+            case "kill" -> new Step(0, new Action.Kill(1), Reply.OK, 0);
+            case "start" -> new Step(0, new Action.Start(1), Reply.OK, 0);
+            case "connect" -> new Step(2, new Action.Connect(2), Reply.OK, 0);
             case "sleep" -> new Step(0, new Action.Sleep(1000), Reply.OK, 0);
             default -> {
               List<Step> parsed = Scripts.parseScript(statement, IsolationLevel.SERIALIZABLE);
@@ -102,11 +129,16 @@ class PartitionCauseTest {
     Set<Integer> staleSessions = new HashSet<>();
     List<Step> steps = new ArrayList<>();
     boolean isStalled = false;
+    boolean isRecovered = true;
     for (Step step : schedule) {
       Reply reply = Reply.OK;
       int session = step.session();
-      if (step.action() instanceof Action.Stall && defect == Defect.LOST_COMMIT) {
+      if (step.action().startsFault() && defect == Defect.LOST_COMMIT) {
         values.clear();
+      } else if (step.action() instanceof Action.Kill) {
+        isRecovered = false;
+      } else if (step.action() instanceof Action.AwaitRecovery) {
+        isRecovered = true;
       } else if (step.action() instanceof Action.LinkAction) {
         isStalled = step.action().startsFault();
         waitingSessions.clear();
@@ -117,7 +149,9 @@ class PartitionCauseTest {
       } else if (step.hasVerb(Verb.BEGIN)) {
         boolean isUsed = writesBySession.put(session, new HashMap<>()) != null;
         staleSessions.remove(session);
-        if (isStalled) {
+        if (!isRecovered) {
+          staleSessions.add(session);
+        } else if (isStalled) {
           (isUsed ? staleSessions : waitingSessions).add(session);
         }
       } else if (step.hasVerb(Verb.COMMIT)) {

@@ -1,11 +1,15 @@
 package isofarm.verdict;
 
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The keys that some causes with a fault had up to format 5. */
 final class OutdatedKeys {
   private static final String TIME_OR_VOLUME =
       "sleep|long-value|many-writes|large-transaction|many-operations";
+
+  private static final Pattern FAULT_CONDITIONS =
+      Pattern.compile("(\\+fault:[^+]+|\\+unreachable-node)+(\\+repeated-fault)?");
 
   private OutdatedKeys() {}
 
@@ -15,7 +19,7 @@ final class OutdatedKeys {
     String shortKey = removeImpliedConditions(key);
     // These keys existed before. One that an old campaign has shown needs a muting of its own.
     Stream<String> renamedKeys =
-        streamUnreachableNodeKeys(shortKey)
+        streamFaultedReadKeys(shortKey)
             .filter(unused -> listed.origin.hasOutdatedKeys())
             .filter(
                 renamed ->
@@ -32,17 +36,20 @@ final class OutdatedKeys {
         : successor;
   }
 
-  /** A longer fault can now replace a used session, and a BEGIN in the fault counts as its read. */
-  private static Stream<String> streamUnreachableNodeKeys(String key) {
+  /**
+   * A longer fault can now replace a used session. A BEGIN in the fault, or a read during a peer's
+   * restart, counts as a read during the fault.
+   */
+  private static Stream<String> streamFaultedReadKeys(String key) {
     return Stream.of(key, removeConditions(key, "reused-session"))
-        .filter(each -> each.contains("+unreachable-node"))
+        .filter(each -> FAULT_CONDITIONS.matcher(each).find())
         .flatMap(
             each ->
                 Stream.of(
                     each,
-                    removeConditions(each, "read-during-fault")
-                        .replaceFirst(
-                            "\\+unreachable-node(\\+repeated-fault)?", "$0+read-during-fault")));
+                    FAULT_CONDITIONS
+                        .matcher(removeConditions(each, "read-during-fault"))
+                        .replaceFirst("$0+read-during-fault")));
   }
 
   private static String removeConditions(String key, String namePattern) {

@@ -228,6 +228,26 @@ class GateTest {
     assertThat(script.runCommand("campaign b1 finds=B")).startsWith("exit any=" + exitCode);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "+fault:kill, yes, 0",
+    "+fault:kill+unreachable-node+repeated-fault, yes, 0",
+    "+fault:kill, no, 1"
+  })
+  void mutingOfFormat5CoversTheKeyThatAReadDuringARestartGetsNow(
+      String faults, String isOutdated, int exitCode) {
+    ScenarioScript script = new ScenarioScript();
+    Stream.of(
+            "bug A cause=stale" + faults + " timing=yes",
+            "bug B cause=stale" + faults + "+read-during-fault timing=yes",
+            "build b1 A B",
+            "campaign b1 finds=A outdated=" + isOutdated,
+            "mute f1")
+        .forEach(script::runCommand);
+
+    assertThat(script.runCommand("campaign b1 finds=B")).startsWith("exit any=" + exitCode);
+  }
+
   @Test
   void sightingsOfSeveralNightsShowThatABugWhichNeverReplaysIsIntroduced() {
     ScenarioScript script = new ScenarioScript();

@@ -2,14 +2,17 @@ package isofarm.shrinker.feature;
 
 import isofarm.history.step.Action;
 import isofarm.history.step.SandboxSteps;
+import isofarm.history.step.Step;
 import isofarm.history.step.Transaction;
 import isofarm.shrinker.phenomenon.Occurrence;
 import isofarm.shrinker.phenomenon.Trace;
 import isofarm.shrinker.schedule.ScheduleEditor;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -121,8 +124,29 @@ public final class FaultSites {
                 access ->
                     access.transaction().id() == beginIndex || access.commitIndex() < beginIndex);
     return IntStream.of(followsCore ? beginIndex : readIndex, readIndex)
-        .filter(index -> !trace.listActiveFaults(index).isEmpty())
+        .filter(index -> !trace.listActiveFaults(index).isEmpty() || isDuringRestart(trace, index))
         .findFirst();
+  }
+
+  /**
+   * Returns whether a node can still be starting at {@code index}. Only a wait for a recovery or a
+   * request to that node waits for its start, so its peers can find it unreachable until then.
+   */
+  private static boolean isDuringRestart(Trace trace, int index) {
+    Set<Integer> contactedNodes = new HashSet<>();
+    for (int earlier = index; earlier >= 0; earlier--) {
+      Step step = trace.getStep(earlier);
+      Action action = step.action();
+      if (action instanceof Action.AwaitRecovery) {
+        return false;
+      } else if (step.isRequest()) {
+        contactedNodes.add(trace.getFaults().getNode(step.session()));
+      } else if ((action instanceof Action.Start || action instanceof Action.RepairDisk)
+          && !contactedNodes.containsAll(action.listNodes())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

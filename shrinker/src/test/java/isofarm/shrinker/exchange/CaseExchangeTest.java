@@ -332,6 +332,19 @@ class CaseExchangeTest {
         expected);
   }
 
+  /** The deletion is the sleep's output 40, beyond the 32 outputs that the experiment tries. */
+  @Test
+  @ExpectedToFail(value = "adjacent-bugs-match", withExceptions = AssertionError.class)
+  void killAfterAWriteIsNotTheBugOfAKillAfterALateDeletion() throws Exception {
+    Kill afterDeletion = new Kill(1).withOutputCount(Kill.Output.DELETION, 1);
+    Kill afterFirstWrite = new Kill(1, false, 1);
+    assertOutcome(
+        hasAction(Set.of(afterDeletion, new Kill(1, false, 40), afterFirstWrite)::contains),
+        createKillCase(WRITER, afterDeletion),
+        createKillCase(WRITER, afterFirstWrite),
+        DIFFERENT);
+  }
+
   @Test
   void lossByAnyPowerLossIsNotTheBugOfAKillAfterADeletion() throws Exception {
     Kill afterDeletion = new Kill(1).withOutputCount(Kill.Output.DELETION, 1);
