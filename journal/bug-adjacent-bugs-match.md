@@ -12,5 +12,7 @@
 - **Cost.** 32 further replays, side by side, for the first comparison of such a fault. One bug with two distant ranges, or with two flushes in a sleep, keeps a second group. If it is muted, a new raced form of it gives exit code 3.
 - **Left, as a limit.** Two windows that touch and need the same steps fail in exactly the replays in which one wider window would, so no experiment on one build can separate them. A build with one of them fixed does, and the retest then splits the group.
   A fault that fell in a statement before the sleep is still compared by the kills of that sleep.
+- **Left, found by [a review of the tests](test-review.md).** If the deletion follows the first 32 outputs, its range is not seen, so the other bug's range counts as the only one and the two match.
+  Refusing every sleep with more outputs would repair that, but split the groups of each engine with a long compaction. It was not built or measured.
 - **Tests.** `CaseExchangeTest.racedCaseThatFailsInTwoWindowsHasTheBugOfNeither` and `killAtAWriteHasTheBugOfADeletionOnlyWithinItsWindow`. The latter replaces `killAfterAWriteIsNotTheBugOfAKillAfterADeletion`,
-  whose build failed after a deletion but at no numbered output that is one. It checks both outcomes. `touchingWindowsThatNeedTheSameStepsAreTwoBugs` is expected to fail.
+  whose build failed after a deletion but at no numbered output that is one. It checks both outcomes. `touchingWindowsThatNeedTheSameStepsAreTwoBugs` and `killAfterAWriteIsNotTheBugOfAKillAfterALateDeletion` are expected to fail.
