@@ -149,29 +149,59 @@ class SeededRetestTest {
 
   /** Retests a counted kill on a build that makes {@code callCount} calls, and fails at one. */
   private RetestResult retestCountedKill(int callCount, int failingCall) throws Exception {
-    Replayer failing =
-        buggy.failWhen(
-            (steps, mode) ->
-                steps.stream()
-                    .anyMatch(step -> DiskFaultEdits.getCallPosition(step) == failingCall));
+    return new Retest(createCountedKillCase(), failAtKills(callCount, Set.of(failingCall)))
+        .decideVerdict();
+  }
+
+  private Replayer failAtKills(int callCount, Set<Integer> positions) {
+    Replayer failing = failAtPositions(positions);
     UnaryOperator<Step> addEffect =
         step ->
             step.action() instanceof Action.Kill kill && kill.afterOutputCount() <= callCount
                 ? step.withEffects(List.of("occurred after the node's output"))
                 : step;
-    Replayer build =
-        new SynchronousReplayer(
-            (steps, mode) ->
-                failing
-                    .replaySchedule(steps, mode)
-                    .join()
-                    .mapSteps(replayed -> replayed.stream().map(addEffect).toList()));
-    Case counted =
-        createCase(
-            new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
-            new Action.Kill(1, /* losesPower= */ false, 3),
-            new Action.Start(1));
-    return new Retest(counted, build).decideVerdict();
+    return new SynchronousReplayer(
+        (steps, mode) ->
+            failing
+                .replaySchedule(steps, mode)
+                .join()
+                .mapSteps(replayed -> replayed.stream().map(addEffect).toList()));
+  }
+
+  private Case createCountedKillCase() {
+    return createCase(
+        new ReplayCounts(10, 10, new ReplayCounts(4, 4)),
+        new Action.Kill(1, /* losesPower= */ false, 3),
+        new Action.Start(1));
+  }
+
+  @Test
+  void killOfAnAddedRangeIsNotTheOldBugThatItsCallsHaveShifted() throws Exception {
+    assertThat(compareKills(Set.of(2, 3, 4, 30, 31), Set.of(22, 23)))
+        .isEqualTo(ReplayOutcome.ABSENT);
+  }
+
+  @Test
+  void killRangesThatHaveOnlyMovedOrGrownAreOnTheOlderBuild() throws Exception {
+    assertThat(compareKills(Set.of(2, 3, 4), Set.of(22))).isEqualTo(ReplayOutcome.REPRODUCED);
+    assertThat(compareKills(Set.of(2, 3, 4, 30, 31), Set.of(8, 22, 23)))
+        .isEqualTo(ReplayOutcome.REPRODUCED);
+  }
+
+  /** The results equal those of a build that has only moved the range. */
+  @Test
+  @ExpectedToFail(value = "added-kill-bug-passes-as-moved", withExceptions = AssertionError.class)
+  void addedRangeIsNotAnOldOneThatTheSameBuildHasRemoved() throws Exception {
+    assertThat(compareKills(Set.of(2, 3, 4), Set.of(22, 23))).isEqualTo(ReplayOutcome.ABSENT);
+  }
+
+  private ReplayOutcome compareKills(Set<Integer> testedPositions, Set<Integer> olderPositions)
+      throws Exception {
+    return BuildComparator.compareBuilds(
+            createCountedKillCase(),
+            failAtKills(40, testedPositions),
+            failAtKills(40, olderPositions))
+        .outcome();
   }
 
   @Test
