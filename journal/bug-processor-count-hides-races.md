@@ -15,4 +15,4 @@
 | Four processors in some of those starts | Cheaper, but a retest from a start with one would still say "absent". |
 | Four in every start | Runs without preemptions would pay for threads and spin loops that they do not need. |
 
-**Open.** A case of format 4 or 5 is retested with one processor, and the worker's check of determinism uses one too. A `GOMAXPROCS=1` that isofarm inherits is kept like any other variable, and still hides such races.
+**Open.** A case of format 4 or 5 is retested with one processor, and the worker's check of determinism uses one too. `GOMAXPROCS=1` has [its own entry](bug-go-processor-count-hides-races.md).

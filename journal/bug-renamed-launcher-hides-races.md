@@ -6,5 +6,4 @@
 - **Fix:** A program in a runtime image is the launcher if it calls `JLI_Launch` under the name `java`. Of the programs of JDK 17 and 25, only `java` does. Seeds of formats 4 and 5 keep the old rule.
 - **Test:** `LanguagePreemptionTest.renamedLauncherWhoseStartScriptRemovesItsOptionsHasSites`, `toolOfAJdkGetsNoArgumentOfTheLauncher`
 - **Cost:** A read of at most 64 KiB at the `execve` of such a program.
-- **Open** (`embedded-jvm-hides-races`): a program that creates its JVM through JNI, such as `jsvc` or a launcher of `jpackage`, takes no such argument. To restore the variable was rejected:
-  its runtime is unknown at `execve`, and an image without `java.instrument` would no longer start.
+- A program that creates its JVM through JNI takes no such argument, and has [its own fix](bug-embedded-jvm-hides-races.md).

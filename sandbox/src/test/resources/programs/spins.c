@@ -38,6 +38,26 @@ static void spin_in_generated_code(void) {
 
 SPIN_CASE(generated_loop, spin_in_generated_code())
 
+/* Like a JIT compiler, runs one loop at several addresses, one after another. */
+CASE(moving_loop) {
+  for (int index = 0; index < 6; index++) {
+    flag = 0;
+    start_thread(set_flag, NULL);
+    spin_in_generated_code();
+  }
+  SHOW(flag);
+}
+
+static void *run_generated_loop(void *unused) {
+  spin_in_generated_code();
+  return NULL;
+}
+
+CASE(concurrent_loops) {
+  for (int index = 0; index < 5; index++) start_thread(run_generated_loop, NULL);
+  pause();
+}
+
 /* The value stays odd, and does not repeat for 2^62 iterations. */
 CASE(endless_computation) {
   for (unsigned long value = 1; value != 0; value = value * 6364136223846793005 + 2) continue;

@@ -21,6 +21,7 @@ import isofarm.sandbox.guest.SharedPage;
 import isofarm.sandbox.guest.SocketBuffer;
 import isofarm.sandbox.guest.Trace;
 import isofarm.sandbox.jvm.AgentHost;
+import isofarm.sandbox.jvm.EmbeddedJvm;
 import isofarm.sandbox.linux.CoreAffinity;
 import isofarm.sandbox.linux.Tracee;
 import isofarm.sandbox.linux.Tracer;
@@ -290,7 +291,10 @@ final class Supervisor implements AutoCloseable {
         }
         case WaitStatus.EVENT_NONE -> {
           signal = WaitStatus.getStopSignal(status);
-          SiteTraps.Outcome outcome = siteTraps.handleSignal(thread, signal);
+          SiteTraps.Outcome outcome =
+              signal == SIGTRAP && EmbeddedJvm.passBreakpoint(thread)
+                  ? SiteTraps.Outcome.CONTINUED
+                  : siteTraps.handleSignal(thread, signal);
           if (outcome == SiteTraps.Outcome.SUSPENDED) {
             machine.trace.recordEvent(thread, "suspension", thread.tracee.registers.getValue(RIP));
             return;

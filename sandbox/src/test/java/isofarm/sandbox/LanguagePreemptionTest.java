@@ -7,6 +7,7 @@ import isofarm.sandbox.RaceProgram.Run;
 import isofarm.sandbox.binary.Frame;
 import isofarm.sandbox.preempt.Hit;
 import isofarm.sandbox.preempt.SiteKind;
+import isofarm.sandbox.time.Nanos;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -343,14 +344,15 @@ class LanguagePreemptionTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(value = "embedded-jvm-hides-races", withExceptions = AssertionError.class)
-  void embeddedJvmWhoseStartScriptRemovesItsOptionsHasSites() throws Exception {
+  /** With an argument, the program clears its environment before it creates its JVM. */
+  private static String compileEmbeddingProgram() throws Exception {
     Files.writeString(
         directory.resolve("embedded.c"),
         """
         #include <jni.h>
-        int main(void) {
+        #include <stdlib.h>
+        int main(int argc, char **argv) {
+          if (argc > 1) clearenv();
           JavaVM *vm;
           JNIEnv *env;
           JavaVMOption option = {"-Djava.class.path=%s"};
@@ -367,13 +369,67 @@ class LanguagePreemptionTest {
     runShell(
         "gcc -o embedded embedded.c -I%1$s/include -I%1$s/include/linux -L%1$s/lib/server -Wl,-rpath,%1$s/lib/server -ljvm"
             .formatted(System.getProperty("java.home")));
-    String program = directory + "/embedded";
+    return directory + "/embedded";
+  }
+
+  @Test
+  @ExpectedToFail(value = "embedded-jvm-hides-races", withExceptions = AssertionError.class)
+  void embeddedJvmWhoseProgramClearsItsEnvironmentHasSites() throws Exception {
+    RaceProgram program = new RaceProgram(options, List.of(compileEmbeddingProgram(), "clear"));
+
+    assertThat(findRaces(program, SiteKind.ATOMIC)).isNotEmpty();
+  }
+
+  @Test
+  void embeddedJvmWhoseStartScriptRemovesItsOptionsHasSites() throws Exception {
+    String program = compileEmbeddingProgram();
     assumeThat(findRaces(new RaceProgram(options, List.of(program)), SiteKind.ATOMIC)).isNotEmpty();
 
     assertThat(
             findRaces(
                 new RaceProgram(options, List.of("/usr/bin/env", "-i", program)), SiteKind.ATOMIC))
         .isNotEmpty();
+  }
+
+  @Test
+  void jpackageImageWithoutTheAgentModuleHasSitesWithoutTheVariable() throws Exception {
+    runShell(
+        "mkdir jars && %s cf jars/races.jar Races*.class && %s --type app-image --name packaged --input jars --main-jar races.jar --main-class Races --add-modules java.base"
+            .formatted(JAVA.resolveSibling("jar"), JAVA.resolveSibling("jpackage")));
+    RaceProgram program =
+        new RaceProgram(
+            options, List.of("/usr/bin/env", "-i", directory + "/packaged/bin/packaged", "lock"));
+    List<Hit> hits = new ArrayList<>();
+    program.observeHits(Set.of(SiteKind.ATOMIC), hits);
+    hits.removeIf(hit -> !hit.location().contains("Races.java:48"));
+    assertThat(hits).isNotEmpty();
+
+    Run run = program.suspendAtHit(hits.get(0));
+
+    // The launcher runs dpkg-query, which can print an error first.
+    assertThat(run.result().output().lines()).last().isEqualTo("1");
+    assertThat(program.suspendAtHit(hits.get(0))).isEqualTo(run);
+  }
+
+  @Test
+  @ExpectedToFail(value = "one-go-processor-hides-races", withExceptions = AssertionError.class)
+  void goProgramWithOneProcessorRunsDuringASuspension() throws Exception {
+    assumeThat(endsDuringSuspension(4)).isTrue();
+
+    assertThat(endsDuringSuspension(1)).isTrue();
+  }
+
+  private static boolean endsDuringSuspension(int processorCount) throws Exception {
+    List<String> command =
+        List.of("/usr/bin/env", "GOMAXPROCS=" + processorCount, directory + "/go", "atomic");
+    List<Hit> hits = new ArrayList<>();
+    new RaceProgram(options, command).observeHits(Set.of(SiteKind.ATOMIC), hits);
+    Hit hit = hits.get(0);
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      sandbox.getPreemptions().armLocation(1, hit.location(), hit.hitCount(), 10 * Nanos.SECOND);
+      Node node = Programs.startNode(sandbox, command.toArray(String[]::new));
+      return sandbox.runUntil(() -> !node.isRunning(), 5 * Nanos.SECOND);
+    }
   }
 
   @Test

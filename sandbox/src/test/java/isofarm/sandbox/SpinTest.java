@@ -20,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class SpinTest {
@@ -117,7 +116,24 @@ class SpinTest {
   }
 
   @Test
-  @ExpectedToFail(value = "jvm-endless-loop", withExceptions = UnsupportedTargetException.class)
+  void loopThatMovesInGeneratedCodeKeepsItsNewestYieldPoints() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      assertThat(Programs.runCommand(sandbox, program, "moving_loop"))
+          .isEqualTo(new Programs.Result(0, "flag = 1\n"));
+      assertThat(sandbox.listYieldPoints()).hasSize(3);
+    }
+  }
+
+  @Test
+  void moreConcurrentGeneratedLoopsThanDebugRegistersAreAnError() throws Exception {
+    try (Sandbox sandbox = Sandbox.create(options)) {
+      assertThatThrownBy(() -> Programs.runCommand(sandbox, program, "concurrent_loops"))
+          .isInstanceOf(UnsupportedTargetException.class)
+          .hasMessageContaining("spin loops in spins[generated]");
+    }
+  }
+
+  @Test
   void endlessLoopOfAJvmLetsTheTimePass() throws Exception {
     Path source =
         Files.writeString(
@@ -136,7 +152,8 @@ class SpinTest {
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
         .isZero();
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    try (Sandbox sandbox = Sandbox.create(options)) {
+    EndlessLoops loops = new EndlessLoops(Duration.ofMillis(200), Duration.ofMillis(200));
+    try (Sandbox sandbox = Sandbox.create(options.withEndlessLoops(loops))) {
       Node node = Programs.startNode(sandbox, java, "-cp", directory.toString(), "Loop");
 
       assertThat(sandbox.runUntil(() -> !node.isRunning(), 2 * SECOND)).isFalse();

@@ -108,6 +108,30 @@ class SandboxIT {
   }
 
   @Test
+  void runWithRacesReplacesAnInheritedGoProcessorCount() throws Exception {
+    String script = "test $GOMAXPROCS = 4 && set -- \"$@\" --bug lost-update; exec \"$@\"";
+    List<String> command = new ArrayList<>(List.of("sh", "-c", script, "sh"));
+    command.addAll(StandinCommand.build("--engine", "snapshot"));
+    Path campaign =
+        Files.writeString(
+            directory.resolve("campaign.yaml"),
+            "{target: {command: %s}, isolation: snapshot-isolation, execution: sandbox, race_share: 1}"
+                .formatted(Json.MAPPER.writeValueAsString(command)));
+
+    Result result =
+        IsofarmProcess.runWithEnvironment(
+            directory,
+            Map.of("GOMAXPROCS", "1"),
+            "fuzz",
+            campaign,
+            "--seed=2",
+            "--operations=2000",
+            "--out=out");
+
+    assertThat(result.exitCode()).as(result.toString()).isEqualTo(1);
+  }
+
+  @Test
   void campaignPublishesASandboxedCaseThatReplays() throws Exception {
     Path campaign =
         writeStandinCampaign(

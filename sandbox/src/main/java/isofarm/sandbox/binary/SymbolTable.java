@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
 /** The function symbols of .symtab, or of .dynsym in a stripped file. */
-final class SymbolTable {
+public final class SymbolTable {
   private static final int SYMBOL_SIZE = 24;
   private static final int STT_FUNC = 2;
   private static final Pattern INTERCEPTOR = Pattern.compile("_+interceptor_");
@@ -20,7 +20,7 @@ final class SymbolTable {
   private final Map<String, Boolean> existenceByName = new ConcurrentHashMap<>();
   private final ByteBuffer names;
 
-  SymbolTable(ElfFile file) {
+  public SymbolTable(ElfFile file) {
     ElfFile.Section table = file.findSection("\\.symtab");
     table = table == null ? file.findSection("\\.dynsym") : table;
     if (table == null) {
@@ -64,7 +64,7 @@ final class SymbolTable {
   }
 
   /** Returns 0 for an absent {@code name}. */
-  int findAddress(String name) {
+  public int findAddress(String name) {
     return nameOffsetsByAddress.keySet().stream()
         .filter(address -> findName(address).equals(name))
         .findFirst()

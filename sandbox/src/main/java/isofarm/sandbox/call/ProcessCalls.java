@@ -44,6 +44,7 @@ import isofarm.sandbox.guest.GuestProcess;
 import isofarm.sandbox.guest.GuestThread;
 import isofarm.sandbox.guest.Machine;
 import isofarm.sandbox.guest.ProcessTable;
+import isofarm.sandbox.jvm.EmbeddedJvm;
 import isofarm.sandbox.linux.Errno;
 import isofarm.sandbox.linux.FileStatus;
 import isofarm.sandbox.linux.Libc;
@@ -209,6 +210,8 @@ final class ProcessCalls {
       Path file = ProcFiles.getPath(thread.tracee.hostTid, "fd/" + thread.getIntArgument(4));
       thread.process.forgetPatches(result, thread.getArgument(1));
       InstructionTraps.patchMapping(
+          thread, file, result, thread.getArgument(1), thread.getArgument(5));
+      EmbeddedJvm.prepareMapping(
           thread, file, result, thread.getArgument(1), thread.getArgument(5));
       locations.addMappedFile(file);
 

@@ -80,6 +80,15 @@ public final class GuestProcess {
   /** Whether the program is a JVM whose module java.base contains the agent. */
   public boolean hasPatchedJavaBase;
 
+  /** Whether a JVM that the program creates through JNI needs the option of the agent. */
+  public boolean lacksJavaOption;
+
+  /** The address of the breakpoint at JNI_CreateJavaVM; 0 for none. */
+  public long jvmEntryAddress;
+
+  /** The byte that the breakpoint at {@link #jvmEntryAddress} has replaced. */
+  public int jvmEntryByte;
+
   public int sessionId;
   public int groupId;
   public int timerCount;
@@ -108,6 +117,9 @@ public final class GuestProcess {
     sessionId = parent == null ? pid : parent.sessionId;
     if (parent != null) {
       hasGoroutines = parent.hasGoroutines;
+      lacksJavaOption = parent.lacksJavaOption;
+      jvmEntryAddress = parent.jvmEntryAddress;
+      jvmEntryByte = parent.jvmEntryByte;
       breakpoints.putAll(parent.breakpoints);
       patchedInstructions.putAll(parent.patchedInstructions);
       hardwareBreakpoints.addAll(parent.hardwareBreakpoints);
@@ -120,6 +132,8 @@ public final class GuestProcess {
     signals.resetHandlers();
     codeVersion++;
     hasGoroutines = false;
+    lacksJavaOption = false;
+    jvmEntryAddress = 0;
     breakpoints.clear();
     patchedInstructions.clear();
     hardwareBreakpoints.clear();

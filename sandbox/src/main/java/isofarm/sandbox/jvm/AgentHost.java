@@ -131,9 +131,9 @@ public final class AgentHost {
    * After execve, replaces isofarm's option in the environment by the one with which the program's
    * Java runtime gets the agent, or by spaces if that could not start with any.
    *
-   * @param detectsRenamedLauncher whether the launcher may have another name than java
+   * @param detectsOtherLaunchers whether a program with another name than java may get the option
    */
-  public static void prepareProgram(GuestThread thread, boolean detectsRenamedLauncher) {
+  public static void prepareProgram(GuestThread thread, boolean detectsOtherLaunchers) {
     thread.process.hasPatchedJavaBase = false;
     int hostTid = thread.tracee.hostTid;
     try {
@@ -143,13 +143,16 @@ public final class AgentHost {
       boolean isLauncher =
           program.endsWith("java")
               || (hasRelease
-                  && detectsRenamedLauncher
+                  && detectsOtherLaunchers
                   && hasLauncherCode(ProcFiles.getPath(hostTid, "exe")));
       if (isLauncher || hasRelease) {
         setOption(
             thread,
             hasRelease ? Files.readString(file, StandardCharsets.ISO_8859_1) : "",
             isLauncher && thread.process.node.usesAgent);
+      } else if (detectsOtherLaunchers && thread.process.node.usesAgent) {
+        // A program can overwrite its initial environment later, to set its title.
+        thread.process.lacksJavaOption = !hasVariableWithOption(hostTid);
       }
     } catch (IOException e) {
       // An unreadable file lists no modules.
@@ -174,29 +177,11 @@ public final class AgentHost {
       throws IOException {
     int hostTid = thread.tracee.hostTid;
     String arguments = ProcFiles.readFile(hostTid, "cmdline");
-    String environment = ProcFiles.readFile(hostTid, "environ");
-    BasePatch patch =
-        BasePatch.selectPatch(
-            release,
-            arguments
-                + ArgumentFiles.readOptions(hostTid, arguments)
-                + ANY_OPTION.matcher(environment).replaceAll(""));
-    boolean lacksAgent = release.contains("MODULES=") && !release.contains("java.instrument");
-    String option = patch != null ? patch.getOption() : lacksAgent ? "" : OPTION;
-    if (patch != null) {
-      Path jar = ProcFiles.getPath(hostTid, "root" + patch.jar);
-      if (!Files.exists(jar)) {
-        patch.writeJar(jar);
-      }
-    }
-    thread.process.hasPatchedJavaBase =
-        patch != null || arguments.contains(BasePatch.OPTION_PREFIX);
-    replaceOption(thread, padOption(option));
+    String option =
+        prepareOption(thread, release, arguments + ArgumentFiles.readOptions(hostTid, arguments));
     // The launcher can execute itself again, and a JVM can pass its arguments to a child.
-    boolean hasOption =
-        VARIABLE_WITH_OPTION.matcher(environment).find()
-            || arguments.contains(OPTION)
-            || arguments.contains(BasePatch.OPTION_PREFIX);
+    boolean hasOption = hasVariableWithOption(hostTid) || containsOption(arguments);
+    replaceOption(thread, padOption(option));
     // Since Java 24, the agent causes a warning that would precede the version.
     boolean printsVersion =
         arguments.endsWith("\0-version\0") || arguments.endsWith("\0--version\0");
@@ -205,17 +190,51 @@ public final class AgentHost {
     }
   }
 
+  /**
+   * Returns the option with which a JVM gets the agent, or "" for none, and writes its file.
+   *
+   * @param arguments the options of the JVM that are not in its environment
+   */
+  static String prepareOption(GuestThread thread, String release, String arguments)
+      throws IOException {
+    int hostTid = thread.tracee.hostTid;
+    String environment = ProcFiles.readFile(hostTid, "environ");
+    BasePatch patch =
+        BasePatch.selectPatch(release, arguments + ANY_OPTION.matcher(environment).replaceAll(""));
+    boolean lacksAgent = release.contains("MODULES=") && !release.contains("java.instrument");
+    if (patch != null) {
+      Path jar = ProcFiles.getPath(hostTid, "root" + patch.jar);
+      if (!Files.exists(jar)) {
+        patch.writeJar(jar);
+      }
+    }
+    thread.process.hasPatchedJavaBase =
+        patch != null || arguments.contains(BasePatch.OPTION_PREFIX);
+    return patch != null ? patch.getOption() : lacksAgent ? "" : OPTION;
+  }
+
+  static boolean containsOption(String arguments) {
+    return arguments.contains(OPTION) || arguments.contains(BasePatch.OPTION_PREFIX);
+  }
+
+  private static boolean hasVariableWithOption(int hostTid) {
+    return VARIABLE_WITH_OPTION.matcher(ProcFiles.readFile(hostTid, "environ")).find();
+  }
+
+  /** Returns at most the first 4096 bytes of the C string at {@code address}. */
+  static String readText(GuestThread thread, long address) {
+    return StandardCharsets.ISO_8859_1
+        .decode(thread.memory.readAvailableBytes(address, 4096))
+        .toString()
+        .split("\0", 2)[0];
+  }
+
   private static void replaceOption(GuestThread thread, String option) {
     long stack = thread.tracee.registers.getValue(Registers.RSP);
     long cursor = stack + Long.BYTES * (thread.memory.readLong(stack) + 2);
     for (; thread.memory.readLong(cursor) != 0; cursor += Long.BYTES) {
       long variable = thread.memory.readLong(cursor);
-      Matcher matcher =
-          ANY_OPTION.matcher(
-              StandardCharsets.ISO_8859_1
-                  .decode(thread.memory.readAvailableBytes(variable, 4096))
-                  .toString()
-                  .split("\0", 2)[0]);
+      Matcher matcher = ANY_OPTION.matcher(readText(thread, variable));
       if (matcher.find()) {
         thread.memory.writeBytes(
             variable + matcher.start(), option.getBytes(StandardCharsets.UTF_8));

@@ -12,7 +12,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,9 +36,16 @@ public final class Breakpoints {
   /** This many yields take 0.4 virtual seconds. */
   private static final int MAX_STATE_COUNT = 20_000;
 
+  /** Ends the evictions of a program that runs more loops at once than there are registers. */
+  private static final int MAX_EVICTION_COUNT = 32;
+
   private final ProcessTable processes;
   private final Set<YieldPoint> points;
-  private final Set<YieldPoint> learnedPoints = new TreeSet<>();
+
+  /** The oldest first. */
+  private final List<YieldPoint> learnedPoints = new ArrayList<>();
+
+  private int evictionCount;
 
   public Breakpoints(ProcessTable processes, Set<YieldPoint> points) {
     this.processes = processes;
@@ -184,8 +193,29 @@ public final class Breakpoints {
             .findFirst()
             .orElseGet(() -> new YieldPoint(getGeneratedModule(thread.tracee), address, 0));
     points.add(point);
+    learnedPoints.remove(point);
     learnedPoints.add(point);
+    if (point.isGenerated()) {
+      // The sites of the agent need the last register for their watchpoint.
+      evictPoints(point.module(), DEBUG_REGISTER_COUNT - (thread.process.node.usesAgent ? 1 : 0));
+    }
     processes.getProcesses().forEach(this::updateProcess);
+  }
+
+  /** Removes the oldest points of {@code module}, since a JIT compiler keeps moving a loop. */
+  private void evictPoints(String module, int maxCount) {
+    List<YieldPoint> candidates =
+        points.stream()
+            .filter(point -> point.module().equals(module))
+            .sorted(Comparator.comparingInt(learnedPoints::indexOf))
+            .toList();
+    for (YieldPoint point : candidates.subList(0, Math.max(0, candidates.size() - maxCount))) {
+      if (++evictionCount > MAX_EVICTION_COUNT) {
+        throw new UnsupportedTargetException("more than " + maxCount + " spin loops in " + module);
+      }
+      points.remove(point);
+      learnedPoints.remove(point);
+    }
   }
 
   /** Reads the file, because the code in memory has breakpoints. */

@@ -63,6 +63,11 @@ final class StartedSandbox {
     Map<String, String> variables = new TreeMap<>(spec.env());
     variables.putAll(command.environment());
     Map<String, String> environment = SandboxHost.createEnvironment();
+    int processorCount = SandboxSteps.getProcessorCount(key.startSeed());
+    if (processorCount > 1) {
+      // An inherited value can be the CPU limit of isofarm's container, and would hide races.
+      environment.put("GOMAXPROCS", Integer.toString(processorCount));
+    }
     variables.forEach(
         (name, value) -> environment.put(name, placeholders.substituteValues(value, node)));
     if (!environment.containsKey("TMPDIR")) {
