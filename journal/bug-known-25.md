@@ -16,3 +16,16 @@
     and `resume` or `isofarm shrink` finishes them (`SchedulingTest.furtherVariantIsStillOfferedAfterAThirdOfTheFuzzingTime`, expected to fail).
   - An archived campaign cannot be resumed, because its findings have left the leader's memory. They can be downloaded and given to `isofarm shrink`.
   - H2's error 90143 was not shrunk again.
+
+## An attempt at the further variants, not kept
+
+The first publication of each further variant was made a job that the drain waits for, which is one condition in `PublicationJobs`. Both versions ran once, side by side, with six bugs of the stand-in `snapshot`,
+15 s of fuzzing and two slots on four shared cores.
+
+| | campaign | groups | cases | pending findings |
+| --- | ---: | ---: | ---: | ---: |
+| today | 82 s | 6 | 7 | 5 |
+| the drain waits | 105 s | 6 | 13 | 0 |
+
+It works there, and costs 28%. But these publications take seconds, and one with faults takes minutes. Such campaigns were not measured, and `furtherVariantDoesNotDelayTheEndOfADrain` demands the present rule.
+Publishing after the end instead was not built: the state machine grants no lease for an ended campaign, and a late case would need its comparison and could change a delivered verdict.
