@@ -8,12 +8,23 @@
 
 **Fix.** A seed invalidates the gates while any campaign of its name drains. Invalidating after every seed would evaluate the gate at the rate of seeds for the whole night.
 
-**Test.** `OverlappingRetestTest.seedsOfAFuzzingCampaignAddAComparisonToADrainingOne`.
+**Test.** `OverlappingRetestTest.seedsOfAFuzzingCampaignAddAComparisonToAnother`.
 
 **Cost.** While a drain overlaps the fuzzing of the same name, seeds cause evaluations as the drain's own results do. I did not measure this.
 
-**A campaign that still fuzzes** got such a comparison only at the next finding, result of a replay or change of phase, and so at the start of its drain at the latest. No verdict depends on that delay.
-Its first 32 seeds, and then 16 seeds in each doubling, now invalidate the gate too. That is about 270 more evaluations for a million seeds, at 20 to 200 ms each, and bounds the delay by a sixteenth of the seeds so far.
-An exact rule would evaluate the gate at the rate of seeds for as long as a finding is `NOT_SIGHTED`, which can be all night.
+## A campaign that still fuzzes
 
-The simulation allowed the cache to lack a lapse of the latest seed. It now also allows a fuzzing campaign to lack a comparison of a `NOT_SIGHTED` finding after that seed, and nothing else. The test above runs for both phases.
+It got such a comparison only at the next finding, result of a replay or change of phase, and so at the start of its drain at the latest. No verdict depends on that delay, but the simulation requires the cache to lack no job.
+
+| option | result |
+| --- | --- |
+| Invalidate after every seed while a finding is `NOT_SIGHTED`. | Not built. That can be all night, at 20 to 200 ms for each seed. |
+| Invalidate after the first 32 seeds, and 16 in each doubling. | Commit cc214864. It needed about 270 evaluations for a million seeds, and was late by up to a sixteenth of them. It passed only because the simulation was changed to allow a missing comparison. Both are removed. |
+| Repeat only the test of the rates after each seed. | Chosen. |
+
+The gate remembers each `RateComparison` that it has made, with its result. One consists of a fingerprint and two lists of campaigns, so a seed repeats it on the present counts, and invalidates the gates only if a result has changed.
+The first run and the first native run that sight a key invalidate them too, since several rules ask only whether a key was sighted.
+
+**Tests.** `StateSimulationTest.checkBacklog` is again as it was before cc214864. `OverlappingRetestTest.onlyTheSeedThatAddsAComparisonInvalidatesTheGate` shows that 103 seeds keep the cached gate, and that the next one adds the comparison.
+
+**Cost.** A seed costs a sum over the campaigns for each fingerprint with a finding that replay cannot compare, and nothing if there is none. Each sighted key causes up to two evaluations.

@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides whether one waiver explains the native failures behind converted findings. The case of
  * such a finding shows only that a waived race can give its reads, and fails whether or not a build
  * has a second race. The evidence is therefore the native fuzzing of each build.
+ *
+ * <p>Native and sandboxed runs share the sample of a fingerprint. A race of the sandbox that stands
+ * for native sightings says no more about them than a converted finding does.
  *
  * <p>See journal/bug-conversion-hides-race.md.
  */
@@ -50,18 +54,39 @@ final class ConversionRule {
   }
 
   private Optional<Reason> computeUncoveredReason(FindingFacts finding) {
-    List<FindingHistory> converted =
+    List<FindingHistory> nativeRaces =
         findings.listPeers(finding).stream()
-            .filter(each -> each.finding.isConverted() && mayAffectTestedBuild(each))
+            .filter(each -> standsForNativeFailure(each) && mayAffectTestedBuild(each))
             .toList();
-    if (converted.isEmpty() || !canCompareNativeRuns()) {
+    if (nativeRaces.isEmpty() || !canCompareNativeRuns()) {
       return Optional.empty();
-    } else if (!hasWaivedNativeRace()) {
+    } else if (!hasWaivedNativeRace()
+        && nativeRaces.stream()
+            .anyMatch(each -> each.finding.isConverted() || isNewSighting(each))) {
       return Optional.of(Reason.NO_NATIVE_RACE);
     }
-    return converted.stream().anyMatch(each -> sightings.exceedsNativeRate(each, waiver.build()))
+    return nativeRaces.stream().anyMatch(each -> sightings.exceedsNativeRate(each, waiver.build()))
         ? Optional.of(Reason.LOWER_NATIVE_RATE)
         : Optional.empty();
+  }
+
+  private static boolean standsForNativeFailure(FindingHistory history) {
+    FindingFacts finding = history.finding;
+    return finding.isConverted()
+        || (finding.raceKind() != null
+            && history.origin.nativeRuns().hasOnlyUnstoredSightings(finding.fingerprint()));
+  }
+
+  /**
+   * Returns whether the waived build has native runs, and none sighted the fingerprint of {@code
+   * history} or of a waived race. One race has several fingerprints.
+   */
+  private boolean isNewSighting(FindingHistory history) {
+    return sightings.hasNativeRuns(waiver.build())
+        && Stream.concat(
+                Stream.of(history.finding),
+                streamWaivedFindings().filter(each -> each.raceKind() != null))
+            .noneMatch(each -> sightings.hasNativeSighting(waiver.build(), each.fingerprint()));
   }
 
   /** Like any failure that no replay decides, one since the waiver counts until it has lapsed. */
@@ -88,9 +113,13 @@ final class ConversionRule {
   }
 
   private boolean hasWaivedNativeRace() {
+    return streamWaivedFindings().anyMatch(FindingFacts::isConverted);
+  }
+
+  private Stream<FindingFacts> streamWaivedFindings() {
     return findings.listHistories().stream()
-        .filter(each -> each.finding.isConverted())
-        .anyMatch(
-            each -> each.origin.build().equals(waiver.build()) && isListed.test(each.finding));
+        .filter(each -> each.origin.build().equals(waiver.build()))
+        .map(each -> each.finding)
+        .filter(isListed);
   }
 }

@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ public final class Gate {
   private final CampaignSequence campaigns;
   private final FindingIndex findings;
   private final LapseRule lapses;
+  private final SightingComparison sightings;
   private final WaiverSet waivers;
   private final Map<String, FindingVerdict> verdicts = new LinkedHashMap<>();
   private final List<FindingVerdict> deletedFailures = new ArrayList<>();
@@ -37,14 +40,9 @@ public final class Gate {
     campaigns = new CampaignSequence(input.campaigns(), campaignIndex);
     findings = new FindingIndex(input, campaigns);
     lapses = new LapseRule(campaigns, findings, input.searchComparison());
+    sightings = new SightingComparison(campaigns, input.searchComparison());
     waivers =
-        new WaiverSet(
-            input.waivers(),
-            campaigns,
-            findings,
-            lapses,
-            new SightingComparison(campaigns, input.searchComparison()),
-            input.raceMatches());
+        new WaiverSet(input.waivers(), campaigns, findings, lapses, sightings, input.raceMatches());
   }
 
   public static Gate evaluateCampaign(GateInput input, int campaignIndex) {
@@ -93,6 +91,16 @@ public final class Gate {
 
   public Optional<FindingVerdict> findVerdict(String findingId) {
     return Optional.ofNullable(verdicts.get(findingId));
+  }
+
+  /**
+   * Returns whether these later counts, by campaign index, change whether the fuzzing of a waived
+   * build shows the absence of a finding. That adds or removes a comparison. The cost does not grow
+   * with the findings that replay.
+   */
+  public boolean hasOutdatedRate(
+      IntToLongFunction commitCounts, IntFunction<Map<String, Long>> sightingRunCounts) {
+    return sightings.hasOutdatedRate(commitCounts, sightingRunCounts);
   }
 
   /** Returns the findings whose retest is needed and has no result. */

@@ -1,5 +1,10 @@
 package isofarm.verdict;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -8,7 +13,7 @@ import java.util.stream.Stream;
  * no replay can show that. journal/bug-unrecorded-input.md gives the reasons for the constants.
  */
 final class SightingComparison {
-  private static final double CLEAN_BUILD_ERROR_PROBABILITY = 0.05;
+  static final double CLEAN_BUILD_ERROR_PROBABILITY = 0.05;
 
   /** The known bugs of a build give new fingerprints on every night, each of which is a test. */
   private static final double ERROR_PROBABILITY = 1e-4;
@@ -18,6 +23,7 @@ final class SightingComparison {
 
   private final CampaignSequence campaigns;
   private final SearchComparison searches;
+  private final Map<RateComparison, Boolean> resultsByTest = new HashMap<>();
 
   SightingComparison(CampaignSequence campaigns, SearchComparison searches) {
     this.campaigns = campaigns;
@@ -31,30 +37,47 @@ final class SightingComparison {
 
   /**
    * Returns whether the campaigns of {@code build} have fuzzed enough to sight the finding, at the
-   * rate of its fingerprint since the finding's campaign (the conditional test for two Poisson
-   * rates).
+   * rate of its fingerprint since the finding's campaign.
    */
   boolean wouldHaveSighted(BuildId build, FindingHistory history) {
-    long searchedCount =
-        streamSearches(build, history.origin).mapToLong(CampaignFacts::commitCount).sum();
-    long hitCount = 0;
-    double commitCount = 1;
-    for (int position = history.originPosition;
-        position <= Math.max(history.originPosition, campaigns.getTestedPosition());
-        position++) {
-      CampaignFacts later = campaigns.getCampaign(position);
-      if (!later.build().equals(build)) {
-        hitCount += later.sightingRunCounts().getOrDefault(history.finding.fingerprint(), 0L);
-        commitCount += later.commitCount();
-      }
-    }
-    return Math.pow(commitCount / (commitCount + searchedCount), (double) Math.max(1, hitCount))
-        <= CLEAN_BUILD_ERROR_PROBABILITY;
+    int lastPosition = Math.max(history.originPosition, campaigns.getTestedPosition());
+    RateComparison test =
+        new RateComparison(
+            history.finding.fingerprint(),
+            streamSearches(build, history.origin).map(CampaignFacts::index).toList(),
+            IntStream.rangeClosed(history.originPosition, lastPosition)
+                .mapToObj(campaigns::getCampaign)
+                .filter(later -> !later.build().equals(build))
+                .map(CampaignFacts::index)
+                .toList());
+    IntFunction<CampaignFacts> getFacts =
+        index -> campaigns.getCampaign(campaigns.getPosition(index));
+    return resultsByTest.computeIfAbsent(
+        test,
+        unused ->
+            test.isSignificant(
+                index -> getFacts.apply(index).commitCount(),
+                index -> getFacts.apply(index).sightingRunCounts()));
+  }
+
+  /** See {@link Gate#hasOutdatedRate}. */
+  boolean hasOutdatedRate(
+      IntToLongFunction commitCounts, IntFunction<Map<String, Long>> sightingRunCounts) {
+    return resultsByTest.entrySet().stream()
+        .anyMatch(
+            each ->
+                each.getKey().isSignificant(commitCounts, sightingRunCounts) != each.getValue());
   }
 
   boolean hasNativeRuns(BuildId build) {
     return campaigns.getPositions(build).stream()
         .anyMatch(position -> campaigns.getCampaign(position).nativeRuns().runCount() > 0);
+  }
+
+  boolean hasNativeSighting(BuildId build, String fingerprint) {
+    return campaigns.getPositions(build).stream()
+        .mapToObj(campaigns::getCampaign)
+        .anyMatch(campaign -> campaign.nativeRuns().countSightingRuns(fingerprint) > 0);
   }
 
   /**

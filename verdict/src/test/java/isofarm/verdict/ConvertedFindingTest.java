@@ -51,7 +51,7 @@ class ConvertedFindingTest {
   /** The campaign has had 1,000 native runs. */
   private void setNativeSightings(int campaignIndex, long sightingRunCount) {
     nativeRunsByIndex.put(
-        campaignIndex, new NativeRuns(1000, Map.of("stale-read", sightingRunCount)));
+        campaignIndex, new NativeRuns(1000, Map.of("stale-read", sightingRunCount), Set.of()));
   }
 
   /** Returns the verdict of the last campaign. Those after the first test {@code buildNames}. */
@@ -196,13 +196,43 @@ class ConvertedFindingTest {
 
   /** The stored sample of the fingerprint has only a finding of the sandbox. */
   @Test
-  @ExpectedToFail(value = "native-sighting-is-sampled-out", withExceptions = AssertionError.class)
   void unsavedNativeSightingThatTheMutedBuildLackedDoesNotPass() {
     setNativeSightings(0, 0);
     setNativeSightings(1, 1);
     addFinding(1, WAIVED_CAUSE, false);
 
     assertThat(decideExit(Waiver.Kind.MUTED, "changed")).isNotEqualTo(ExitStatus.PASSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0,PASSED", "0,1,INCONCLUSIVE", "1,1,PASSED", "1,12,PASSED", "1,30,INCONCLUSIVE"})
+  void unsavedNativeSightingsAreComparedWithThoseOfTheWaivedBuild(
+      long waivedCount, long testedCount, ExitStatus expected) {
+    addFinding(1, WAIVED_CAUSE, false);
+    setNativeSightings(0, waivedCount);
+    setNativeSightings(1, testedCount);
+
+    assertThat(decideExit(Waiver.Kind.MUTED, "changed")).isEqualTo(expected);
+    assertThat(decideExit(Waiver.Kind.ACCEPTED, "changed")).isEqualTo(expected);
+    setNativeSightings(2, testedCount);
+    assertThat(decideExit(Waiver.Kind.MUTED, "changed", "rebuilt")).isEqualTo(expected);
+  }
+
+  @Test
+  void storedNativeFindingDecidesForTheSightingsOfItsFingerprint() {
+    addFinding(1, WAIVED_CAUSE, false);
+    setNativeSightings(0, 0);
+    nativeRunsByIndex.put(1, new NativeRuns(1000, Map.of("stale-read", 1L), Set.of("stale-read")));
+
+    assertThat(decideExit(Waiver.Kind.MUTED, "changed")).isEqualTo(ExitStatus.PASSED);
+  }
+
+  @Test
+  void unsavedNativeSightingPassesIfTheWaivedBuildHasNoNativeCounts() {
+    addFinding(1, WAIVED_CAUSE, false);
+    setNativeSightings(1, 1);
+
+    assertThat(decideExit(Waiver.Kind.MUTED, "changed")).isEqualTo(ExitStatus.PASSED);
   }
 
   @Test

@@ -200,8 +200,21 @@ final class CampaignRecord {
   /** A crash or hang of format 1, which is not a finding. The blob is in {@code StepCodec} form. */
   record MigratedFailure(TargetFailureSummary summary, @Nullable String scheduleHash) {}
 
-  /** A worker's consecutive setup failures. */
-  record SetupFailure(TaskResult.Failed last, int count, long lastMillis) {}
+  /**
+   * A worker's consecutive setup failures.
+   *
+   * @param seedCount those of seeds; 0 before format 6
+   */
+  record SetupFailure(
+      TaskResult.Failed last,
+      int count,
+      long lastMillis,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int seedCount) {
+    /** Such a failure can also be that of a control build or a waived one. */
+    boolean includesOtherJob() {
+      return count > seedCount;
+    }
+  }
 
   /** The times of a worker's first contact and of its deregistration. */
   record StoppedWorker(long joinedMillis, long stoppedMillis) {}

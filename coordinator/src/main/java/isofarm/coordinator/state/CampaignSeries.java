@@ -58,6 +58,16 @@ final class CampaignSeries {
     return gates.computeIfAbsent(campaign, unused -> new CampaignGate(this, campaign));
   }
 
+  /** Returns whether the seeds since an evaluation have changed the result of its rate tests. */
+  boolean hasOutdatedRate() {
+    return gates.values().stream()
+        .anyMatch(
+            each ->
+                each.gate.hasOutdatedRate(
+                    index -> state.campaigns.get(index).counters.statistics.committedCount(),
+                    index -> state.campaigns.get(index).sightings.runCounts));
+  }
+
   /** Returns the findings and masked cases, oldest first. */
   Collection<GroupMember> listMembers() {
     return membersById.values();

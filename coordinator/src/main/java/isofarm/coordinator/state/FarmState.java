@@ -177,7 +177,8 @@ final class FarmState {
 
   /**
    * Returns a cached view that depends on policy. Unless a campaign of the name drains, it lacks
-   * the latest seeds of those that fuzz, whose results are too frequent.
+   * the latest seeds of those that fuzz, whose results are too frequent. A seed that can add a job
+   * invalidates it.
    */
   CampaignGate getGate(CampaignRecord campaign) {
     return seriesByName
@@ -193,6 +194,12 @@ final class FarmState {
   /** Notes a change of the findings or the evidence of {@code campaign}. */
   void invalidateGates(CampaignRecord campaign) {
     seriesByName.remove(campaign.getSeriesName());
+  }
+
+  /** Notes a seed of {@code campaign} that has changed only counts. */
+  void invalidateOutdatedGates(CampaignRecord campaign) {
+    seriesByName.computeIfPresent(
+        campaign.getSeriesName(), (name, series) -> series.hasOutdatedRate() ? null : series);
   }
 
   /** Discards every derived view. */

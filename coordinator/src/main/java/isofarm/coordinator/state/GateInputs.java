@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the stored facts of a name to the input of the {@link Gate} for one campaign. */
@@ -201,12 +202,25 @@ final class GateInputs implements SearchComparison, RaceMatches {
         campaign.sightings.runCounts,
         !campaign.isConverted && !campaign.sightings.hasPrunedRunCounts,
         campaign.state.hasEnded() && !campaign.grouping.matchesRaces,
-        new NativeRuns(campaign.sightings.nativeSeedCount, campaign.sightings.nativeRunCounts),
+        describeNativeRuns(campaign),
         campaign.openRetestIds,
         campaign.counters.listUncomparedIds().stream()
             .map(series.evidence::getBuild)
             .collect(Collectors.toSet()),
         campaign.equals(tested) ? listLateBuilds() : Set.of());
+  }
+
+  /** The run of a deleted finding is unknown, so it may have been native. */
+  private NativeRuns describeNativeRuns(CampaignRecord campaign) {
+    Set<String> storedFingerprints =
+        Stream.concat(
+                state.listFindings(campaign.findingIds).stream()
+                    .filter(finding -> !finding.upload.origin().target().usesSandbox())
+                    .map(FindingRecord::getSightingKey),
+                campaign.deletedFindings.stream().map(deleted -> deleted.facts().fingerprint()))
+            .collect(Collectors.toSet());
+    return new NativeRuns(
+        campaign.sightings.nativeSeedCount, campaign.sightings.nativeRunCounts, storedFingerprints);
   }
 
   /**

@@ -95,6 +95,11 @@ final class PlacementPolicy implements Placement {
       return true;
     }
     String workerId = slot.worker().id();
+    if (job.task() instanceof Task.FindingTask
+        && SetupPolicy.needsSeed(campaign, workerId)
+        && WorkPolicy.issuesSeeds(state, campaign)) {
+      return false;
+    }
     if (campaign.getJob(job.getId()).failedWorkerIds.contains(workerId)
         && SetupPolicy.hasUntriedWorker(state, workerId, job.task())) {
       return false;

@@ -98,9 +98,13 @@ final class ResultRules {
       CampaignRecord campaign = state.getCampaign(lease.getTask().campaignId());
       CampaignRecord.SetupFailure previous = campaign.setupFailures.get(lease.getWorkerId());
       int count = previous == null ? 1 : previous.count() + 1;
+      int seedCount = previous == null ? 0 : previous.seedCount();
+      if (lease.getTask() instanceof Task.Fuzz && !state.isEntryBeforeFormat6()) {
+        seedCount++;
+      }
       campaign.setupFailures.put(
           lease.getWorkerId(),
-          new CampaignRecord.SetupFailure(failed.failure(), count, state.getNow()));
+          new CampaignRecord.SetupFailure(failed.failure(), count, state.getNow(), seedCount));
     }
     state
         .getCampaign(lease.getTask().campaignId())
@@ -183,12 +187,7 @@ final class ResultRules {
                     !earlier.counters.build.isEmpty() && !earlier.counters.build.equals(reply));
   }
 
-  /** Seeds change rates and lapses, and so the gate's jobs. This holds for 16 in each doubling. */
-  private static boolean isGateRefreshDue(long seedCount) {
-    return seedCount % Math.max(1, Long.highestOneBit(seedCount) / 16) == 0;
-  }
-
-  /** A seed can add a comparison to another campaign of its name, whose drain must wait for it. */
+  /** A seed can change the verdict of another campaign of its name, whose drain is about to end. */
   private static boolean hasDrainingPeer(FarmState state, CampaignRecord campaign) {
     return state.listActiveCampaigns().stream()
         .filter(each -> each.state == CampaignState.DRAINING)
@@ -203,6 +202,7 @@ final class ResultRules {
       Outcome.Seed outcome) {
     boolean isFirstBuildReply = campaign.counters.build.isEmpty();
     boolean hadChangedFiles = campaign.counters.hasChangedFiles;
+    int sightedKeyCount = campaign.sightings.countSightedKeys();
     List<String> uncomparedIds = campaign.counters.listUncomparedIds();
     if (!state.isEntryBeforeFormat6()) {
       TargetSpec drawn = campaign.getCampaign().target().drawSettings(seed);
@@ -232,9 +232,11 @@ final class ResultRules {
       campaign.sightings.addNativeSeed(outcome.sightingCounts().keySet());
     }
     if (campaign.state != CampaignState.FUZZING
-        || isGateRefreshDue(campaign.counters.seedCount)
+        || sightedKeyCount != campaign.sightings.countSightedKeys()
         || hasDrainingPeer(state, campaign)) {
       state.invalidateGates(campaign);
+    } else {
+      state.invalidateOutdatedGates(campaign);
     }
     campaign.sightings.replayedCount += outcome.replayedSightingCount();
     if (worker != null) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import isofarm.api.work.FailureKind;
 import isofarm.api.work.Task;
 import isofarm.api.work.TaskResult;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -96,12 +97,37 @@ final class SetupPolicy {
   static boolean startsNowhere(FarmState state, CampaignRecord campaign) {
     return findFailure(campaign).isPresent()
         && state.getNow() - campaign.startMillis >= GRACE_MILLIS
-        && PhasePolicy.streamRequiredJobs(state, campaign).findAny().isEmpty()
+        && (failsEveryKindOfJob(state, campaign)
+            || PhasePolicy.streamRequiredJobs(state, campaign).findAny().isEmpty())
         && streamWorkingIds(state, campaign).findAny().isEmpty()
         && campaign.setupFailures.values().stream()
             .anyMatch(
                 failure ->
                     failure.count() > 1 || failure.last().kind() == FailureKind.INVALID_SETUP);
+  }
+
+  /**
+   * Returns whether only a seed can tell which build has caused a setup failure on {@code
+   * workerId}.
+   */
+  static boolean needsSeed(CampaignRecord campaign, String workerId) {
+    CampaignRecord.SetupFailure failure = campaign.setupFailures.get(workerId);
+    return failure != null && failure.includesOtherJob() && findFailure(campaign).isPresent();
+  }
+
+  /**
+   * Returns whether the required jobs are futile. Seeds must have failed twice on each live worker,
+   * since only they start no other build. Another job must have failed too, since a case can start
+   * under settings that the seeds did not draw.
+   */
+  private static boolean failsEveryKindOfJob(FarmState state, CampaignRecord campaign) {
+    List<CampaignRecord.SetupFailure> failures =
+        state.workers.values().stream()
+            .filter(worker -> worker.live)
+            .flatMap(worker -> Stream.ofNullable(campaign.setupFailures.get(worker.identity.id())))
+            .toList();
+    return failures.stream().allMatch(failure -> failure.seedCount() > 1)
+        && failures.stream().anyMatch(CampaignRecord.SetupFailure::includesOtherJob);
   }
 
   /** Returns a setup failure of a campaign whose target has never run. */

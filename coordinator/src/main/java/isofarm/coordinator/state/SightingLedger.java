@@ -51,6 +51,11 @@ final class SightingLedger {
     sightedKeys.forEach(key -> nativeRunCounts.merge(key, 1L, Long::sum));
   }
 
+  /** Grows with the first run, and with the first native run, that sights a key. */
+  int countSightedKeys() {
+    return runCounts.size() + nativeRunCounts.size();
+  }
+
   void addFinding(String key) {
     countsAtDeletion.remove(key);
     addSightings(key, 0);

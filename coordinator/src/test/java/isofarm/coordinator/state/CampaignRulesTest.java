@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignRulesTest {
   private static final TaskResult.Failed SETUP_FAILURE =
@@ -384,7 +383,6 @@ class CampaignRulesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "unstartable-build-holds-campaign", withExceptions = AssertionError.class)
   void targetThatStartsNowhereFailsTheCampaignEarlyAlthoughCasesAwaitTheirRetests() {
     NightDriver nights = new NightDriver(farm);
     nights.startNight(farm.createHash());
@@ -402,6 +400,34 @@ class CampaignRulesTest {
     }
 
     assertThat(getState("c2")).isEqualTo(CampaignState.FAILED);
+  }
+
+  @Test
+  void controlBuildThatStartsNowhereDoesNotFailTheCampaignBesideABrokenWorker() {
+    NightDriver nights = new NightDriver(farm);
+    nights.startNight(farm.createHash());
+    for (int index = 0; index < 4; index++) {
+      farm.publishCase("c1", "variant" + index, "key" + index);
+    }
+    nights.startNight(farm.createHash());
+    Task retest = farm.leaseTask("healthy");
+    while (retest instanceof Task.Fuzz) {
+      farm.reportResult("healthy", retest, new TaskResult.Released());
+      retest = farm.leaseTask("healthy");
+    }
+    assertThat(retest).isInstanceOf(Task.Retest.class);
+    farm.reportResult("healthy", retest, SETUP_FAILURE);
+
+    for (int second = 0; second < 20; second++) {
+      Task task = farm.leaseTask("broken");
+      if (task != null) {
+        farm.reportResult("broken", task, SETUP_FAILURE);
+      }
+      farm.advanceSeconds(1, "healthy", "broken");
+    }
+
+    assertThat(getState("c2")).isEqualTo(CampaignState.FUZZING);
+    assertThat(farm.leaseTask("healthy")).isInstanceOf(Task.Fuzz.class);
   }
 
   @Test

@@ -3,6 +3,7 @@ package isofarm.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import isofarm.api.campaign.GroupEdit;
+import isofarm.config.ExecutionMode;
 import isofarm.history.finding.Cause;
 import isofarm.verdict.FailOn;
 import java.nio.file.Path;
@@ -11,6 +12,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every build has one race, which its first campaign has found in the sandbox. */
 class NativeRaceTest {
@@ -72,6 +75,24 @@ class NativeRaceTest {
 
     muteRace();
     builds.startBuild("A");
+    assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SANDBOX,3", "NATIVE,0"})
+  void nativeSightingDoesNotPassBehindAFindingOfTheSandbox(ExecutionMode mode, int exitCode) {
+    recordNativeRuns(0);
+    muteRace();
+    builds.startBuild("A");
+    builds.farm.findingTarget = builds.farm.findingTarget.withExecution(mode);
+    builds.publishCase("A", RACE_KEY);
+    nights.recordSeed(1, Map.of("A", 1));
+    assertThat(nights.computeExitCode(FailOn.ANY)).isEqualTo(exitCode);
+
+    muteRace();
+    builds.startBuild("A");
+    builds.publishCase("A", RACE_KEY);
+    nights.recordSeed(1, Map.of("A", 1));
     assertThat(nights.computeExitCode(FailOn.ANY)).isZero();
   }
 

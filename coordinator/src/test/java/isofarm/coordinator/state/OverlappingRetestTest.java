@@ -12,6 +12,7 @@ import isofarm.history.finding.Label;
 import isofarm.verdict.FailOn;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +78,30 @@ class OverlappingRetestTest {
     nights.campaignId = "c3";
 
     assertThat(nights.listComparisons()).extracting(Task.Compare::findingId).containsExactly(id);
+  }
+
+  @Test
+  void onlyTheSeedThatAddsAComparisonInvalidatesTheGate() {
+    nights.startNight(farm.createHash());
+    IntStream.range(0, 2000).forEach(number -> nights.recordSeed(number, Map.of()));
+    nights.startNight(farm.createHash());
+    nights.recordSeed(0, Map.of());
+    farm.publishCase("c2", "x", "key");
+    nights.reportAllComparisons(Verdict.UNDECIDABLE);
+    nights.startCampaign(farm.createHash());
+    nights.recordSeed(0, Map.of());
+    nights.reportAllRetests(Verdict.REPRODUCED);
+    Supplier<CampaignGate> getGate =
+        () -> farm.machine.readState(view -> view.state.getGate(view.state.getCampaign("c3")));
+    CampaignGate cached = getGate.get();
+
+    // One sighting in 106 seeds is the first rate at which 2,000 seeds miss it with over 5%.
+    IntStream.range(1, 104).forEach(number -> nights.recordSeed(number, Map.of()));
+    assertThat(getGate.get()).isSameAs(cached);
+    assertThat(nights.listComparisons()).isEmpty();
+
+    nights.recordSeed(104, Map.of());
+    assertThat(nights.listComparisons()).hasSize(1);
   }
 
   @Test

@@ -23,7 +23,6 @@ import isofarm.coordinator.queue.Job;
 import isofarm.history.finding.Cause;
 import isofarm.history.finding.Label;
 import isofarm.history.finding.ReplayCounts;
-import isofarm.verdict.Coverage;
 import isofarm.verdict.FindingStatus;
 import isofarm.verdict.MatchOutcome;
 import java.io.ByteArrayInputStream;
@@ -241,10 +240,7 @@ class StateSimulationTest {
             bestSizes.keySet().stream().filter(id -> id.startsWith(campaignId + "-")).count());
   }
 
-  /**
-   * Unless a campaign drains, the cached gates may lack the latest seed, which can complete a lapse
-   * or lower the rate of a fingerprint that the accepted build's campaign did not sight.
-   */
+  /** The cached gates may lack a lapse that the latest seed of a fuzzing campaign completed. */
   private void checkBacklog(String campaignId, boolean followsSeed) {
     farm.machine.readState(
         view -> {
@@ -263,26 +259,12 @@ class StateSimulationTest {
                           .findVerdict(compare.findingId())
                           .filter(verdict -> verdict.status() == FindingStatus.LAPSED)
                           .isPresent();
-          Predicate<Job> isLate =
-              job ->
-                  followsSeed
-                      && campaign.state == CampaignState.FUZZING
-                      && !updated.listJobs().contains(job)
-                      && job.task() instanceof Task.Compare compare
-                      && view.state
-                          .getGate(campaign)
-                          .gate
-                          .findVerdict(compare.findingId())
-                          .filter(
-                              verdict -> verdict.accepted().reason() == Coverage.Reason.NOT_SIGHTED)
-                          .isPresent();
           assertThat(updated.listLeasedJobs())
               .filteredOn(isOutdated.negate())
               .containsExactlyInAnyOrderElementsOf(rebuilt.listLeasedJobs());
           return assertThat(updated.listJobs())
               .filteredOn(isOutdated.negate())
-              .containsExactlyInAnyOrderElementsOf(
-                  rebuilt.listJobs().stream().filter(isLate.negate()).toList());
+              .containsExactlyInAnyOrderElementsOf(rebuilt.listJobs());
         });
   }
 
