@@ -9,4 +9,6 @@
 - **Cost.** No stored field and no replay. A muted race that the muted campaign's native runs missed by chance gives exit code 3 once native runs sight it, as a stored sighting already did. So does another rare waived bug with that fingerprint.
 - **What remains.** The counts only withdraw a coverage. An unstored native sighting still passes if the waived build has no native counts, or if its native runs sighted that fingerprint or a waived race at a similar rate.
   An archived campaign without a waiver loses its native counts, so its unstored sightings stop counting then.
+- **On the real programs,** two sequences of campaigns of 25 s muted a collector's race. A plain rebuild exited with 0 in both. No campaign had an unstored native sighting, so only the tests show the new rule.
+  Of four builds that added a native stall, one exited with 3 through a stored finding, and three with 0. One of those had no native sighting. The other two had one each, but so had their muted build, which is the [limit of the rates](bug-conversion-hides-race.md#what-remains).
 - **Tests:** `ConvertedFindingTest.unsavedNativeSightingThatTheMutedBuildLackedDoesNotPass` and the three after it, and `NativeRaceTest.nativeSightingDoesNotPassBehindAFindingOfTheSandbox`.

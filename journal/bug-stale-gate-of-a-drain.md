@@ -28,3 +28,4 @@ The first run and the first native run that sight a key invalidate them too, sin
 **Tests.** `StateSimulationTest.checkBacklog` is again as it was before cc214864. `OverlappingRetestTest.onlyTheSeedThatAddsAComparisonInvalidatesTheGate` shows that 103 seeds keep the cached gate, and that the next one adds the comparison.
 
 **Cost.** A seed costs a sum over the campaigns for each fingerprint with a finding that replay cannot compare, and nothing if there is none. Each sighted key causes up to two evaluations.
+One run of `benchmarks/run coordinator flood --workers 50 --slots 8 --duration 15s --repeats 1` completed 13,374 of 13,374 seeds with the leader at 0.83 cores. The machine was shared and the old version was not run, so that is no comparison.

@@ -8,5 +8,6 @@
 - **Rejected:** Skipping the required jobs after any setup failure. Retests are leased first, and their failure can be that of a control build, so a correct build could fail before any seed was tried.
   Failed seeds alone do not suffice either, since a case can start under other settings, and give exit code 1.
 - **Measured:** The tester's script exits with 3 after 26 s, and its control without cases after 15 s. Each ran once, on four cores of an overloaded machine.
+  After a muted night and such a build, the revert exited with 0, and so did a fix.
 - **Cost:** Format 6 gains a count in each setup failure. If a retest fails to set up before the first seed has ended, that worker's retests wait for one of its seeds, or for the first seed of any worker.
 - **Tests:** `CampaignRulesTest.targetThatStartsNowhereFailsTheCampaignEarlyAlthoughCasesAwaitTheirRetests` and `controlBuildThatStartsNowhereDoesNotFailTheCampaignBesideABrokenWorker`.
