@@ -45,6 +45,10 @@ def draw_behavior(name: str) -> bool:
     return name in PROBABILITIES and random.random() < PROBABILITIES[name]
 
 
+def exceeds_transaction_limit(name: str) -> bool:
+    return name in PROBABILITIES and sum(each.transaction is not None for each in sessions) >= PROBABILITIES[name]
+
+
 def count_replicated_commits() -> int:
     return bisect.bisect(commit_times, time.monotonic() - LAG_SECONDS)
 
@@ -174,6 +178,8 @@ class Session(socketserver.StreamRequestHandler):
             return
 
     def finish(self) -> None:
+        if "max_transactions_at_reset" in PROBABILITIES:
+            time.sleep(1)  # The rollback of a closed connection may take any time.
         with mutex:
             sessions.discard(self)
         super().finish()
@@ -191,16 +197,18 @@ class Session(socketserver.StreamRequestHandler):
             optional = [] if draw_behavior("omit_reset") else [b"reset"]
             return encode_value([b"append", b"delete", b"scan", *optional])
         if verb == b"RESET":
-            if commits and draw_behavior("crash_at_reset"):
+            if (commits and draw_behavior("crash_at_reset")) or exceeds_transaction_limit("max_transactions_at_reset"):
                 os.kill(os.getpid(), signal.SIGSEGV)
             commits.clear()
             commit_times.clear()
             commit_indexes.clear()
             delayed_transactions.clear()
-        if verb == b"BEGIN" and "max_open_transactions" in PROBABILITIES:
+        if verb == b"BEGIN":
             sessions.add(self)
-            if sum(each.transaction is not None for each in sessions) >= PROBABILITIES["max_open_transactions"]:
+            if exceeds_transaction_limit("max_open_transactions"):
                 os.kill(os.getpid(), signal.SIGSEGV)
+            if exceeds_transaction_limit("limit_open_transactions"):
+                return b"-ERR too many open transactions\r\n"
         if verb in (b"RESET", b"ROLLBACK", b"BEGIN"):
             self.transaction = Transaction() if verb == b"BEGIN" else None
             return OK

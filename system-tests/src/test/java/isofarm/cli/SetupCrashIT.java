@@ -19,7 +19,9 @@ class SetupCrashIT {
   @CsvSource({
     "max_open_transactions 10, 1, (signal 11)",
     "crash_at_reset 1, 1, (signal 11)",
-    "max_open_transactions 100, 0, No anomaly"
+    "max_open_transactions 100, 0, No anomaly",
+    "max_transactions_at_reset 1, 0, No anomaly",
+    "limit_open_transactions 3, 1, too many open transactions"
   })
   void crashThatOnlyTheSetupCheckCausesFailsTheCampaign(
       String behavior, int expectedExitCode, String expectedText) throws Exception {
@@ -29,6 +31,7 @@ class SetupCrashIT {
         """
         target:
           command: [python3, -S, '%s', '{port}', '{data_dir}/starts.log']
+          limits: {open_transactions: 1000}
         isolation: serializable
         execution: native
         race_share: 0

@@ -61,11 +61,9 @@ public final class Preflight {
     Campaign checked;
     try {
       List<SetupCrash> crashes = new ArrayList<>();
+      checkReset(client, crashes::add);
       checked = checkClient(client, campaign, crashes::add);
-      if (crashes.isEmpty()) {
-        checkReset(client, crashes::add);
-      }
-      crashes.forEach(crashConsumer);
+      crashes.stream().findFirst().ifPresent(crashConsumer);
       if (!mayShareData(campaign.target()) || commitStatement(client, MARKER_WRITE) == null) {
         return checked;
       }
@@ -136,13 +134,19 @@ public final class Preflight {
     }
   }
 
-  /** A campaign without race runs sends RESET only between replays, which report no finding. */
+  /**
+   * A campaign without race runs sends RESET only between replays, which report no finding. This
+   * must be the first check, because a target may end a closed connection's transaction late.
+   */
   private static void checkReset(ScriptClient client, Consumer<SetupCrash> crashConsumer)
       throws InterruptedException {
     try {
-      if (client.getInstance().getInfo().features().contains(Feature.RESET)) {
+      if (client.getInstance().getInfo().features().contains(Feature.RESET)
+          && commitStatement(client, ScriptClient.createPut(client.createKey("reset"), "1"))
+              != null) {
         client.resetData();
       }
+      client.finishCheck();
     } catch (TargetFailureException e) {
       reportCrash(client, e, crashConsumer);
     }

@@ -40,6 +40,8 @@ final class SessionLimitProbe {
 
   private final ScriptClient client;
   private String latestError = "";
+  private int latestOpenSession;
+  private boolean hasDeclaredLimit;
 
   SessionLimitProbe(ScriptClient client) {
     this.client = client;
@@ -68,6 +70,7 @@ final class SessionLimitProbe {
       return campaign; // ExtraSessions allows for the servers' defaults.
     }
     client.finishCheck();
+    hasDeclaredLimit = target.limits().containsKey(Limit.OPEN_TRANSACTIONS);
     Capacity capacity = measureCapacity(requiredCount);
     // One stall looks like a limit, but does not recur at the same transaction.
     while (capacity.openCount < requiredCount && capacity.isUnexplained) {
@@ -100,6 +103,11 @@ final class SessionLimitProbe {
     int openCount = openTransactions(requiredCount, endNanos);
     boolean namesLimit = ErrorTexts.namesLimit(latestError);
     boolean hasTimeLeft = client.getInstance().getClock().getNanos() - endNanos < 0;
+    if (hasDeclaredLimit && namesLimit && openCount > 0 && acceptsBeginAfterRollback()) {
+      // The target refuses transactions that it has declared, which the runs must meet.
+      client.finishCheck();
+      return new Capacity(requiredCount, false, false);
+    }
     // A lock wait or another error also stops the probe. Runs must still meet those.
     boolean isLimit =
         openCount < requiredCount
@@ -110,6 +118,12 @@ final class SessionLimitProbe {
       client.getInstance().getDriver().checkHealth();
     }
     return new Capacity(openCount, isLimit, !namesLimit && (isLimit || hasTimeLeft));
+  }
+
+  /** A limit on connections still refuses a new one after a rollback on another. */
+  private boolean acceptsBeginAfterRollback() throws InterruptedException {
+    return callStatements(latestOpenSession, List.of(Request.ROLLBACK))
+        && tryStatements(List.of(client.createBegin()));
   }
 
   /**
@@ -143,6 +157,7 @@ final class SessionLimitProbe {
       for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
         int session = client.openSession();
         if (callStatements(session, requests)) {
+          latestOpenSession = session;
           return true;
         }
         client.closeSession(session);
