@@ -10,6 +10,7 @@ is repeatable.
 from __future__ import annotations
 
 import bisect
+import ctypes
 import hashlib
 import os
 import random
@@ -28,6 +29,7 @@ WRITE_LIMIT = 30
 CONNECTION_LIMIT = 20
 LAG_SECONDS = 1.0
 SHARD_COUNT = 4
+SYS_IO_SETUP = 206
 
 with open("build.txt", encoding="ascii") as build_file:
     PROBABILITIES = {name: float(value) for name, value in map(str.split, build_file)}
@@ -47,6 +49,10 @@ def draw_behavior(name: str) -> bool:
 
 def exceeds_transaction_limit(name: str) -> bool:
     return name in PROBABILITIES and sum(each.transaction is not None for each in sessions) >= PROBABILITIES[name]
+
+
+def has_kernel_aio() -> bool:
+    return bool(ctypes.CDLL(None).syscall(SYS_IO_SETUP, 1, ctypes.byref(ctypes.c_ulong(0))) == 0)
 
 
 def count_replicated_commits() -> int:
@@ -142,6 +148,8 @@ class Transaction:
     def commit_writes(self) -> bytes:
         if not self.writes:
             return OK
+        if not commits and draw_behavior("need_kernel_aio") and not has_kernel_aio():
+            os.abort()
         if draw_behavior("abort_writer"):
             return ABORTED
         if len(self.writes) > 1 and draw_behavior("throw_in_multi_key_commit"):

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import isofarm.cli.IsofarmProcess.Result;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,20 @@ class SetupCrashIT {
   })
   void crashThatOnlyTheSetupCheckCausesFailsTheCampaign(
       String behavior, int expectedExitCode, String expectedText) throws Exception {
+    Result result = runCampaign(behavior, "native");
+
+    assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isEqualTo(expectedExitCode);
+    assertThat(result.stdout()).contains(expectedText);
+  }
+
+  @Test
+  void crashAfterARefusalOfTheSandboxIsNoFinding() throws Exception {
+    Result result = runCampaign("need_kernel_aio 1", "sandbox");
+
+    assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isEqualTo(3);
+  }
+
+  private Result runCampaign(String behavior, String execution) throws Exception {
     Files.writeString(directory.resolve("build.txt"), behavior);
     Files.writeString(
         directory.resolve("campaign.yaml"),
@@ -33,18 +48,15 @@ class SetupCrashIT {
           command: [python3, -S, '%s', '{port}', '{data_dir}/starts.log']
           limits: {open_transactions: 1000}
         isolation: serializable
-        execution: native
+        execution: %s
         race_share: 0
         sessions: 4
         operations: 500
         """
-            .formatted(ROOT.resolve("system-tests/src/test/resources/verdict_server.py")));
+            .formatted(
+                ROOT.resolve("system-tests/src/test/resources/verdict_server.py"), execution));
 
-    Result result =
-        runIsofarm(
-            directory, "run", "campaign.yaml", "--seeds=1", "--seed=1", "--slots=2", "--out=out");
-
-    assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isEqualTo(expectedExitCode);
-    assertThat(result.stdout()).contains(expectedText);
+    return runIsofarm(
+        directory, "run", "campaign.yaml", "--seeds=1", "--seed=1", "--slots=2", "--out=out");
   }
 }

@@ -2,10 +2,12 @@ package isofarm.execution.doctor;
 
 import isofarm.base.EnumNames;
 import isofarm.base.InvalidInputException;
+import isofarm.base.UnattributedFailureException;
 import isofarm.config.Campaign;
 import isofarm.config.ExecutionRules;
 import isofarm.config.FaultType;
 import isofarm.config.TargetSpec;
+import isofarm.execution.replay.SandboxControl;
 import isofarm.history.proof.TargetFailure;
 import isofarm.history.step.Reply;
 import isofarm.history.step.Request;
@@ -153,7 +155,8 @@ public final class Preflight {
   }
 
   private static void reportCrash(
-      ScriptClient client, TargetFailureException failure, Consumer<SetupCrash> crashConsumer) {
+      ScriptClient client, TargetFailureException failure, Consumer<SetupCrash> crashConsumer)
+      throws InterruptedException {
     LOGGER.debug("the target failed during the set-up check", failure);
     if (failure.getFailure() instanceof TargetFailure.Crash crash && crash.isAbnormalExit()) {
       Instance instance = client.getInstance();
@@ -163,6 +166,12 @@ public final class Preflight {
                       .map(seed -> new Step(0, seed, Reply.OK, 0)),
                   client.listStepsUntilCrash().stream())
               .toList();
+      try {
+        SandboxControl.checkFailure(instance, steps, crash, () -> {});
+      } catch (UnattributedFailureException e) {
+        LOGGER.warn("during the set-up check, {}", e.getMessage());
+        return;
+      }
       crashConsumer.accept(
           new SetupCrash(steps, crash, instance.getInfo().build(), instance.readLog()));
     }

@@ -114,9 +114,7 @@ final class SessionLimitProbe {
             && openCount >= MIN_SESSION_COUNT
             && (namesLimit || !tryStatements(List.of(Request.ROLLBACK)));
     client.finishCheck();
-    if (openCount < requiredCount) {
-      client.getInstance().getDriver().checkHealth();
-    }
+    client.getInstance().getDriver().checkHealth();
     return new Capacity(openCount, isLimit, !namesLimit && (isLimit || hasTimeLeft));
   }
 

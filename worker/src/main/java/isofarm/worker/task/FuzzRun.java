@@ -30,6 +30,7 @@ import isofarm.worker.outbox.Candidate;
 import isofarm.worker.outbox.RunPrefix;
 import isofarm.worker.triage.Triage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -82,19 +83,26 @@ final class FuzzRun implements RunListener {
     TargetSpec target = campaign.target().drawSettings(task.seed());
     runner.builds().selectSettings(target);
     build.getModes().prepareRun(task.parameters());
-    instances.checkSetup(
-        task.parameters(), setup -> addSetupCrash(campaign.withTarget(target), setup));
+    List<SetupCrash> setupCrashes = new ArrayList<>();
+    instances.checkSetup(task.parameters(), setupCrashes::add);
     long startNanos = runner.clock().getNanos();
     Duration maxWait = campaign.duration().dividedBy(CAMPAIGN_TO_WAIT_RATIO);
-    return build
-        .getModes()
-        .executeRun(
-            task.parameters(),
-            () -> held.isEnding() || runner.clock().hasElapsed(startNanos, maxWait),
-            parameters -> executeAttempt(parameters.mode().selectExecution(target), parameters));
+    try {
+      return build
+          .getModes()
+          .executeRun(
+              task.parameters(),
+              () -> held.isEnding() || runner.clock().hasElapsed(startNanos, maxWait),
+              parameters -> executeAttempt(parameters.mode().selectExecution(target), parameters));
+    } finally {
+      setupCrashes.forEach(setup -> addSetupCrash(campaign.withTarget(target), setup));
+    }
   }
 
-  /** Reports {@code setup} as a sighting of this seed, with a history of its own. */
+  /**
+   * Reports {@code setup} as a sighting of this seed, with a history of its own, unless the run has
+   * had the same crash.
+   */
   private void addSetupCrash(Campaign campaign, SetupCrash setup) {
     build.checkFiles();
     List<Step> steps = setup.steps();
@@ -102,6 +110,9 @@ final class FuzzRun implements RunListener {
         new Fingerprinter(
                 steps, Transactions.splitSteps(steps), new RoundLog(), new ErrorTemplates())
             .createFingerprint(setup.crash());
+    if (sightingCounts.containsKey(fingerprint.key())) {
+      return;
+    }
     addSightings(
         createOrigin(campaign, task.parameters(), setup.build()),
         steps,
