@@ -16,7 +16,7 @@
   So is a crash in a probe of the sandbox, whose requests the runs send too.
 - **The same kind:** with `race_share: 0`, a build that crashed at each `RESET` passed after 654 segmentation faults, because only replays sent it. The check now starts with a commit and a `RESET`,
   and the report counts each instance that fails between two replays. That is no finding, since it can be the late effect of the replayed bug. A crash that needs more than the check's data therefore still passes without race runs.
-- **Three regressions of the first version:** it sent `RESET` after closing 340 connections with open transactions, which a correct server may still be rolling back. It skipped the controls of a sandboxed
-  crash, and so accused a server that needs `io_setup`. A second model tester found both. It also counted one seed twice if its run had the same crash, which `TargetFailureIT` caught.
+- **Four regressions of the first version:** it sent `RESET` after closing 340 connections with open transactions, which a correct server may still be rolling back. It skipped the controls of a sandboxed
+  crash, and so accused a server that needs `io_setup`. It stored returned values without masking secrets. A second model tester found these. It also counted one seed twice if its run had the same crash, which `TargetFailureIT` caught.
 - **Test:** `SetupCrashIT`.
 - **Cost:** one commit, one `RESET` and one health check for each worker and build.

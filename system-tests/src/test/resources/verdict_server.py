@@ -102,6 +102,8 @@ class Transaction:
             return encode_value(self.scan_range(key, argument))
         if verb == b"GET":
             self.read_ranges.append((key, key + b"\0"))
+            if draw_behavior("read_password"):
+                return encode_value(os.environb[b"STORE_PASSWORD"])
             return encode_value(b"garbage" if draw_behavior("read_garbage") else self.read_key(key))
         if len(self.writes) >= WRITE_LIMIT and draw_behavior("limit_writes"):
             return b"-ERR transaction too large\r\n"

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * Masks secrets in the keys and values that a target returns although the run did not write them.
  * Such a read is an anomaly with or without the mask, so no verdict changes.
  */
-final class ReturnedDataMask {
+public final class ReturnedDataMask {
   private final ReplyMask mask;
   private final Supplier<List<Step>> stepSupplier;
 
@@ -27,12 +27,12 @@ final class ReturnedDataMask {
 
   private int indexedStepCount;
 
-  ReturnedDataMask(ReplyMask mask, Supplier<List<Step>> stepSupplier) {
+  public ReturnedDataMask(ReplyMask mask, Supplier<List<Step>> stepSupplier) {
     this.mask = mask;
     this.stepSupplier = stepSupplier;
   }
 
-  Reply maskReply(Request statement, Reply reply) {
+  public Reply maskReply(Request statement, Reply reply) {
     if (reply instanceof Reply.Value value && statement.verb() != Verb.PUTIF) {
       String masked = maskValue(statement.first(), value.text());
       return masked.equals(value.text()) ? reply : new Reply.Value(masked);

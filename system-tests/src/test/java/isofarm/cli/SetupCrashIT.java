@@ -39,6 +39,16 @@ class SetupCrashIT {
     assertThat(result.exitCode()).as(result.stdout() + result.stderr()).isEqualTo(3);
   }
 
+  @Test
+  void stepsOfTheCrashHaveNoSecretThatTheTargetReturned() throws Exception {
+    runCampaign("max_open_transactions 10\nread_password 1", "native");
+
+    assertThat(directory.resolve("out/failures/0.json"))
+        .content()
+        .contains("session8")
+        .doesNotContain("hunter");
+  }
+
   private Result runCampaign(String behavior, String execution) throws Exception {
     Files.writeString(directory.resolve("build.txt"), behavior);
     Files.writeString(
@@ -46,6 +56,7 @@ class SetupCrashIT {
         """
         target:
           command: [python3, -S, '%s', '{port}', '{data_dir}/starts.log']
+          env: {STORE_PASSWORD: Zq81-hunter-77x}
           limits: {open_transactions: 1000}
         isolation: serializable
         execution: %s

@@ -2,6 +2,7 @@ package isofarm.execution.doctor;
 
 import isofarm.config.IsolationLevel;
 import isofarm.config.Limit;
+import isofarm.execution.ReturnedDataMask;
 import isofarm.execution.TransactionSize;
 import isofarm.history.step.Action;
 import isofarm.history.step.Reply;
@@ -28,6 +29,7 @@ final class ScriptClient {
 
   private final Instance instance;
   private final IsolationLevel isolation;
+  private final ReturnedDataMask dataMask;
   private final Map<Integer, Reply> replies = new HashMap<>();
   private final Set<Integer> openSessions = new TreeSet<>();
   private final List<String> transcript = new ArrayList<>();
@@ -55,6 +57,7 @@ final class ScriptClient {
   ScriptClient(Instance instance, IsolationLevel isolation) {
     this.instance = instance;
     this.isolation = isolation;
+    dataMask = new ReturnedDataMask(instance.getReplyMask(), () -> steps);
   }
 
   Instance getInstance() {
@@ -304,7 +307,8 @@ final class ScriptClient {
     Reply reply = replies.remove(session);
     Integer index = reply == null ? null : latestStepIndexesBySession.remove(session);
     if (reply != null && index != null) {
-      steps.set(index, new Step(session, steps.get(index).action(), reply, 0));
+      Request request = steps.get(index).request();
+      steps.set(index, new Step(session, request, dataMask.maskReply(request, reply), 0));
     }
     return reply;
   }
