@@ -6,6 +6,8 @@
 - **Fix:** Every fourth sandboxed run gets one of the other 56 starts, until the campaign has tried each. The choice is the run's parameter `start_offset`, so `fuzz --parameters` repeats the run.
   100 runs now have 33 starts, which miss that bug with a probability of 3%, and 224 runs have all 64.
 - **Test:** `SearchGuideTest.sandboxedRunsTryEachStartOnce`. It replaces `StartCrashTest.shortCampaignHasMoreThanEightSandboxedStarts`, which asked for more than 8 starts in 100 runs.
+- **A changed test:** `SnapshotIT.failureThatOnlyASnapshotHasIsNoFinding` needs two runs that restore a snapshot. Seeds 6, 8, 9 and 12 of its twelve did, and three of those have lost their shared start or its first use.
+  It now has 16 seeds, and the same assertions.
 - **Cost:** At most 56 real starts for each campaign and leader, without a snapshot, however long the night. Format 6 gains an optional field.
 
 | option | judgement |

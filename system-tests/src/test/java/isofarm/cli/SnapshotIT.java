@@ -37,10 +37,11 @@ class SnapshotIT {
   /** A restore does not reset the options of a socket, so this correct server crashes after one. */
   @Test
   void failureThatOnlyASnapshotHasIsNoFinding(@TempDir Path directory) throws Exception {
-    Result result = runCampaign(directory, "socket-option", 12, "--seed=1");
+    // The warning needs two runs on a restored snapshot. Of these seeds, 6, 13 and 15 have one.
+    Result result = runCampaign(directory, "socket-option", 16, "--seed=1");
 
     assertThat(result.exitCode()).as(result.toString()).isZero();
-    assertThat(result.stdout()).contains("12 issued, 12 completed");
+    assertThat(result.stdout()).contains("16 issued, 16 completed");
     assertThat(directory.resolve("out/cluster/w1.log"))
         .content()
         .contains("the target failed on a snapshot, but not on a real start");
