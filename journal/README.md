@@ -132,6 +132,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [shrinker-triage](shrinker-triage.md): Triage under a flood
 - [sleep-cost](sleep-cost.md): Bounding a virtual sleep by what it really costs
 - [speculative-replays](speculative-replays.md): Using idle slots for one slow reduction
+- [gate-measurement](gate-measurement.md): The gate on forty unseen builds
 - [speed-of-the-bug-fixes](speed-of-the-bug-fixes.md): What the bug fixes cost
 - [spread-replay](spread-replay.md): Spreading a shrink over the farm
 - [sql-adapter](sql-adapter.md): The SQL adapter

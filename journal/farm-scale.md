@@ -431,3 +431,19 @@ The set-up and the faults were those of the night at d66bf65e. **This drill pass
 
 **Question.** Each of the two failed P5 with one finding in 500 to 1,100, and both causes are now fixed. Do they pass with new seeds? One machine makes too few findings to tell.
 The drill keeps its 1,000 workers and gets its 24 kills of shrinking workers again, and the night keeps its 400 cores and 30 minutes.
+
+### 1,000 workers, 045786db
+
+**This drill passed**, with `--replay`: no violation in 370,762 calls, 199 cases and 166 checkpoints. Of the 24 machines that were to kill a shrinking worker, 19 got such a job. The other faults were those of the sixth run.
+
+| | correct engine, 45 s | four bugs, 30 s | four bugs, 2 minutes, with faults |
+| --- | ---: | ---: | ---: |
+| transactions | 137 million | 12 million | 74 million |
+| groups | 0 | 14 | 20 |
+| fuzzing: half of the machines, 90%, the last | 47.7, 49.2, 52.9 s | 30.6, 31.3, 32.2 s | 122.8, 124.9, 135.9 s |
+| drain: the same | | 31.4, 33.3, 35.2 s | 132.1, 136.0, 138.2 s |
+| cores while fuzzing: computing, sending, idle | 86, 2, 11% | 87, 2, 10% | 88, 2, 9% |
+| slots that waited for the coordinator while fuzzing | 4 | 79 | 42 |
+| exchange: median, p99 | 29, 1,412 ms | 164, 651 ms | 70, 2,289 ms |
+
+The slow leader of the previous drill did not recur, which supports its host as the cause. The last tasks were labels, and the work of machines that had been cut off. The sixth run had 9 and 13 groups, and drains of 19 and 56 s.

@@ -26,6 +26,25 @@ The campaign with races ran 13 to 22% fewer transactions in each of the three pa
 - Eight starts need eight snapshots, which [doubles the memory](bug-sandboxed-runs-share-one-start.md) of a sandboxed slot.
 - A pass needs 2,500 operations outside race runs, so a short campaign on a slow target is extended.
 
+## The same comparison near the end
+
+The method was the same, with other bugs for the races and faults. The candidate is 9527acd8. The cores waited for the host for 2 to 31 s in each run, on both sides.
+
+| Workload | 4024f1f8 | Candidate |
+| --- | --- | --- |
+| Stand-in with a bug, seconds | 24, 25, 24 | 25, 26, 24 |
+| Lost commit with kills, seconds | 33, 35, 30 | **36, 50, 48** |
+| Races, seconds | 27, 25, 25 | 25, 24, 30 |
+| Races, thousand transactions | 40, 31, 63 | 37, 47, 49 |
+| Fault bugs, seconds | 38, 36, 25 | 26, 32, **66** |
+| Correct native engine, thousand transactions | 115, 130, 119 | 124, 109, 125 |
+| The same with faults, thousand transactions | 97, 99, 87 | 93, 78, 105 |
+| `check` of 500,000 operations, seconds | 1.3, 1.4, 1.7 | 1.5, 2.2, 1.0 |
+| `fuzz` of 100,000 operations, seconds | 9.6, 8.3, 7.4 | 8.5, 6.7, 7.9 |
+
+**Result.** The whole set took 8% more wall time and 13% more CPU time at the median, and both are above the range of 4024f1f8. The campaign with kills was slower in all three pairs, by 4 to 17 s.
+That fits the known wait of a native lost commit for `statement_timeout`, but it was not profiled. The other rows overlap. Later commits were not timed.
+
 ## The slow drill on 1,000 workers
 
 **Problem.** A drill after further fixes was far slower than the [sixth run](farm-scale.md): with four bugs, an exchange took 3.4 s at the median against 70 ms, and 3.6 million transactions ran against 15 million.

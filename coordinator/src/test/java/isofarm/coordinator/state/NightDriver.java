@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -41,6 +42,7 @@ final class NightDriver {
   String campaignId;
   String webhook;
   boolean crashes;
+  boolean hasEmptyScans;
   String build = "build-1";
   boolean hasChangedFiles;
   Campaign campaign = Samples.createCampaign(Duration.ofHours(8));
@@ -89,8 +91,8 @@ final class NightDriver {
             0,
             0,
             0,
-            counts,
-            new RunEvidence(counts, List.of(), Map.of()));
+            hasEmptyScans ? withScans(counts, 1_000) : counts,
+            new RunEvidence(hasEmptyScans ? withScans(counts, 0) : counts, List.of(), Map.of()));
     farm.apply(
         new Command.RecordOffline(
             campaignId,
@@ -100,6 +102,12 @@ final class NightDriver {
             new Outcome.Seed(
                 build, statistics, sightingCounts, crashes, 0, List.of(), hasChangedFiles)),
         ResultStatus.class);
+  }
+
+  private static Map<Verb, Long> withScans(Map<Verb, Long> counts, long scanCount) {
+    Map<Verb, Long> extended = new EnumMap<>(counts);
+    extended.put(Verb.SCAN, scanCount);
+    return extended;
   }
 
   /** Ends the fuzzing, after which findings that are still being shrunk are compared too. */

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No split, merge, deletion or overlap of campaigns makes a waiver cover more. */
 class WaiverEditTest {
@@ -238,6 +239,19 @@ class WaiverEditTest {
     nights.crashes = true;
 
     assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(value = "waived-bug-below-floor", withExceptions = AssertionError.class)
+  void scansMayBeEmptyIfTheyWereOnTheAcceptedBuild() {
+    nights.hasEmptyScans = true;
+    builds.startBuild("a");
+    builds.publishCase("a", "key");
+    nights.finishNight();
+    nights.acceptBuild();
+    builds.startBuild("a");
+
+    assertThat(nights.computeExitCode(FailOn.INTRODUCED)).isZero();
   }
 
   @ParameterizedTest
