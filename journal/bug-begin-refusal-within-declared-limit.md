@@ -6,7 +6,8 @@
 - **Fix:** with a declared `open_transactions`, the run's active and closed sessions must reach half of it, or half of a lower `connections`. Closed sessions count because a server may release them late.
   The factor leaves room for the server's own transactions, and for those of the previous run. The tester's build now exits with 1.
 - **A second model tester** declared 1,000. The probe of the sessions then ran, and silently lowered them to what the build accepts. It now leaves them alone if a rollback on
-  another connection lets the refused `BEGIN` succeed, which a limit on connections would not (`SetupCrashIT`).
+  another connection lets the refused `BEGIN` succeed, which a limit on connections would not (`SetupCrashIT`). A third one showed that this retry needs its `GET` too,
+  because a correct pooler refuses only the first statement (`PreflightTest`).
 - **Left:** without that key, such an error is still excused. Comparing it with the most transactions that the run has had open was rejected, because a server that limits its rate would be accused.
 - **Test:** `BeginRefusalTest`.
 - **Cost:** one pass over the sessions for each such error. A campaign that declares more than twice its real limit now fails.

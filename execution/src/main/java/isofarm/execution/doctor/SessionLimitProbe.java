@@ -103,7 +103,10 @@ final class SessionLimitProbe {
     int openCount = openTransactions(requiredCount, endNanos);
     boolean namesLimit = ErrorTexts.namesLimit(latestError);
     boolean hasTimeLeft = client.getInstance().getClock().getNanos() - endNanos < 0;
-    if (hasDeclaredLimit && namesLimit && openCount > 0 && acceptsBeginAfterRollback()) {
+    if (hasDeclaredLimit
+        && namesLimit
+        && openCount > 0
+        && acceptsTransactionAfterRollback(openCount)) {
       // The target refuses transactions that it has declared, which the runs must meet.
       client.finishCheck();
       return new Capacity(requiredCount, false, false);
@@ -119,9 +122,9 @@ final class SessionLimitProbe {
   }
 
   /** A limit on connections still refuses a new one after a rollback on another. */
-  private boolean acceptsBeginAfterRollback() throws InterruptedException {
+  private boolean acceptsTransactionAfterRollback(int openCount) throws InterruptedException {
     return callStatements(latestOpenSession, List.of(Request.ROLLBACK))
-        && tryStatements(List.of(client.createBegin()));
+        && tryTransaction(openCount);
   }
 
   /**
@@ -135,18 +138,20 @@ final class SessionLimitProbe {
     return Math.max(MIN_SESSION_COUNT, capacity - spareCount);
   }
 
-  /** Each reads a key too, because a target may allocate resources at the first statement. */
   private int openTransactions(int requiredCount, long endNanos) throws InterruptedException {
     int openCount = 0;
     while (openCount < requiredCount
         && client.getInstance().getClock().getNanos() - endNanos < 0
-        && tryStatements(
-            List.of(
-                client.createBegin(),
-                ScriptClient.createGet(client.createKey("session" + openCount))))) {
+        && tryTransaction(openCount)) {
       openCount++;
     }
     return openCount;
+  }
+
+  /** It reads a key too, because a target may allocate resources at the first statement. */
+  private boolean tryTransaction(int index) throws InterruptedException {
+    return tryStatements(
+        List.of(client.createBegin(), ScriptClient.createGet(client.createKey("session" + index))));
   }
 
   /** Returns whether {@code requests} succeed on a new session, which then stays open. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import isofarm.base.InvalidInputException;
 import isofarm.config.Campaign;
+import isofarm.config.CampaignFile;
 import isofarm.config.ConsistencyModel;
 import isofarm.config.ExtraSessions;
 import isofarm.config.FaultType;
@@ -26,6 +27,7 @@ import isofarm.target.TargetFailureException;
 import isofarm.target.TargetInfo;
 import isofarm.target.Targets;
 import isofarm.target.WaitGraph;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -194,6 +196,37 @@ class PreflightTest {
             sessions.remove(session);
           }
         });
+  }
+
+  /** A pooler assigns a connection of its backend at the first statement. */
+  @Test
+  void connectionLimitAtTheFirstStatementIsDetectedBesideADeclaredLimit(@TempDir Path directory)
+      throws Exception {
+    Driver driver =
+        new MapDriver(Comparator.naturalOrder(), (request, reply) -> reply) {
+          private final Set<Integer> sessions = new HashSet<>();
+
+          @Override
+          public void sendRequest(int session, Request request) {
+            if (request.verb().isOperation() && sessions.add(session) && sessions.size() > 12) {
+              replies.put(session, new Reply.Failure("ERR too many connections"));
+            } else {
+              super.sendRequest(session, request);
+            }
+          }
+
+          @Override
+          public void closeSession(int session) {
+            sessions.remove(session);
+          }
+        };
+    String text =
+        "{isolation: serializable, target: {command: [server, '{port}'], limits: {open_transactions: 1000}}}";
+    Campaign campaign =
+        CampaignFile.readCampaign(Files.writeString(directory.resolve("c.yaml"), text));
+
+    assertThat(Preflight.checkInstance(new Instance(driver), campaign).search().sessions())
+        .isEqualTo(new SessionRange(8, 9));
   }
 
   static Stream<Supplier<Optional<Reply>>> listRefusals() {
