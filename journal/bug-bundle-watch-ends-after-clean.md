@@ -8,3 +8,6 @@
   a bundle with relative paths throughout a long rebuild.
 - **Tests:** `ImplicitBundleTest.testedBundleThatReadsChangedOrDeletedDataIsRefused` and `deletedOriginalStaysWatched`.
 - **Cost:** If a target's start can never be recorded, a rebuild can discard its present tasks several times instead of once. A script that tests for a file without opening it is still not noticed.
+
+**A regression.** Another model tester deleted an original that the target first tries through a link to a directory. That path had no recorded state, so every check saw a change, and the campaign never ended.
+It is now recorded as missing (`ImplicitBundleTest.deletedOriginalBehindADirectoryLinkIsNoFurtherChange`).

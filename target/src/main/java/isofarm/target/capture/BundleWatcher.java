@@ -77,6 +77,10 @@ public final class BundleWatcher {
     }
     watchedPaths =
         EscapeCheck.checkTestedBundle(unpacked, originalRoot, limit).orElse(fallbackPaths);
+    // A path through a link to a directory is not among the listed files.
+    watchedPaths.stream()
+        .filter(path -> findChangeTime(path).isEmpty())
+        .forEach(path -> verifiedChangeTimes.putIfAbsent(path, Optional.empty()));
   }
 
   /** Unlike {@link Files#walk}, this tolerates the files that running instances delete. */

@@ -453,6 +453,20 @@ class ImplicitBundleTest {
     assertThatThrownBy(() -> watchProject(unpacked)).hasMessageContaining("a.tbl");
   }
 
+  @Test
+  void deletedOriginalBehindADirectoryLinkIsNoFurtherChange() throws Exception {
+    Files.createDirectory(project.resolve("tables"));
+    writeFile("tables/a.tbl", "old");
+    writeFile(
+        "start.sh",
+        "cat %s/link/a.tbl || cat link/a.tbl; exec python3 lib/server.py $1\n".formatted(project));
+    TargetSpec unpacked = unpackProject();
+    Files.createSymbolicLink(Path.of(unpacked.directory(), "link"), Path.of("tables"));
+    Files.delete(project.resolve("tables/a.tbl"));
+
+    assertThat(watchProject(unpacked).hasChangedFiles()).isFalse();
+  }
+
   /** Without the original, the target either reads its own copy or does not start. */
   @ParameterizedTest
   @ValueSource(strings = {"cat a.tbl", "exit 1"})
