@@ -447,3 +447,22 @@ The drill keeps its 1,000 workers and gets its 24 kills of shrinking workers aga
 | exchange: median, p99 | 29, 1,412 ms | 164, 651 ms | 70, 2,289 ms |
 
 The slow leader of the previous drill did not recur, which supports its host as the cause. The last tasks were labels, and the work of machines that had been cut off. The sixth run had 9 and 13 groups, and drains of 19 and 56 s.
+
+### 30 minutes on 400 cores, 9527acd8
+
+**This night passed**, with three replicas and the same builds and kinds of fault. The audit found no violation in 648,222 calls, 494 cases and 669 checkpoints, and each of the 1,212 findings had a case or was a duplicate of one.
+The five correct builds exited with 0 after 286 million transactions.
+
+| phase | half of the machines | 90% | last | computing | on disk | waiting, and for what |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| first result | 3.1 s | 6.8 s | 13.1 s | 68% | 0.8% | 21%, for leases and starts; 9% steal |
+| fuzzing | 1,804 s | 1,805 s | 1,833 s | 78% | 3.4% | 10%; 14 slots waited for the coordinator; 7% steal |
+| drain | 1,804 s | 1,805 s | 1,833 s | | | only for that last run |
+
+The limit is 1,807 s. The last task was one run of 68 s, which ended 33 s after the fuzzing time, against a goal of 5 s; its cause was not examined. An exchange took 28 ms at the median and 0.5 s at p99.
+The largest replica's resident set grew from 0.7 GB after 10 minutes to 1.7 GB at the end, and did not level off.
+**The 14 bugs gave 52 groups**, against 36 and 40 before. The stricter experiment for raced cases and kills, or the further starts, may explain that; the cases were not labelled.
+
+## The second drill on the last coordinator
+
+**Question.** The coordinator now decides in another way when a seed's result invalidates the gate, and no cluster has run that. Does the second drill, with its eleven campaigns at once, still pass?
