@@ -78,6 +78,7 @@ of its writing; [the manual](../README.md#manual) describes the product as it is
 - [one-reducer](one-reducer.md): One reducer, and causes by experiment for faults too
 - [orphan-prevention](orphan-prevention.md): Stopping every process of a target
 - [preemption-controls](preemption-controls.md): Failures that a preemption run causes itself
+- [promise-check](promise-check.md): The last check of all promises
 - [race-groups](race-groups.md): One group for one race
 - [case-exchange](case-exchange.md): Whether two cases show one bug
 - [preemption-sites](preemption-sites.md): Where the sandbox can suspend a thread
