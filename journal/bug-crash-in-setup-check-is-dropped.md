@@ -18,5 +18,6 @@
   and the report counts each instance that fails between two replays. That is no finding, since it can be the late effect of the replayed bug. A crash that needs more than the check's data therefore still passes without race runs.
 - **Four regressions of the first version:** it sent `RESET` after closing 340 connections with open transactions, which a correct server may still be rolling back. It skipped the controls of a sandboxed
   crash, and so accused a server that needs `io_setup`. It stored returned values without masking secrets. A second model tester found these. It also counted one seed twice if its run had the same crash, which `TargetFailureIT` caught.
+- **Open:** a sandboxed crash of the check that the controls cannot attribute is only logged, as a third tester showed. Failing the check instead would fail every seed, so that nothing is fuzzed. That was not tried.
 - **Test:** `SetupCrashIT`.
 - **Cost:** one commit, one `RESET` and one health check for each worker and build.

@@ -7,7 +7,9 @@
 - **Fix:** A new point evicts the oldest one of its program. With the agent, three remain, because four also took the register of its watchpoint, and so disabled every Java site.
   After 32 evictions the old error ends the run: five loops at once would evict each other forever.
 - **Test:** `SpinTest.loopThatMovesInGeneratedCodeKeepsItsNewestYieldPoints`, `moreConcurrentGeneratedLoopsThanDebugRegistersAreAnError`. The tester's run now reports the hang, and a replay reproduces it.
-- **Cost:** That run takes about a minute at a load average of 250. Its replay took 110 s. A program with exactly four concurrent loops in generated code is now unsupported in runs with preemptions.
+- **Cost:** That run takes about a minute at a load average of 250. Its replay took 110 s. A program with exactly four loops in generated code, concurrent or in turn, is now unsupported in runs with preemptions.
+  A second model tester showed that with `-Xcomp`. The fix stays, because without that flag stores with two or three loops went from exit code 2 to 0.
 
 Two wrong guesses had kept it open. Eviction was thought to break replays, but a run that learns a point already has no trace hash, and a replay learns its points again.
 And `endlessLoopOfAJvmLetsTheTimePass` did not show this bug. Its loop needs two points, and it failed only because it gave the sandbox no CPU limit for a loop with a counter. It now gives one, as every campaign does.
+That tester found the new form less strict, so the old one stays as an expected failure. Only the two tests in C cover the eviction.

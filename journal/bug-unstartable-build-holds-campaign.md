@@ -10,4 +10,5 @@
 - **Measured:** The tester's script exits with 3 after 26 s, and its control without cases after 15 s. Each ran once, on four cores of an overloaded machine.
   After a muted night and such a build, the revert exited with 0, and so did a fix.
 - **Cost:** Format 6 gains a count in each setup failure. If a retest fails to set up before the first seed has ended, that worker's retests wait for one of its seeds, or for the first seed of any worker.
+  A correct build whose starts fail for the first 8 s now exits with 3, as a campaign without cases already did. A model tester showed that.
 - **Tests:** `CampaignRulesTest.targetThatStartsNowhereFailsTheCampaignEarlyAlthoughCasesAwaitTheirRetests` and `controlBuildThatStartsNowhereDoesNotFailTheCampaignBesideABrokenWorker`.

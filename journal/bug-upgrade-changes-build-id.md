@@ -8,4 +8,4 @@
 - **Left:** A short value such as `--fencing-token=strict` is now stored, where that release stored a variable, so such a build gets another id too. This follows from the stored targets, and was not run on the programs.
   A fix needs a third relation in the gate, for builds that may be equal, under which rejections count and waivers do not. It was not built.
 - **Tests:** `SecretsTest.targetWithATokenIsStoredAsInFormat5`, and `targetWithAShortModeIsStoredAsInFormat5`, which is expected to fail.
-- **Cost:** The limit upgrade-gives-accepted-build-new-value again covers every value of over eight letters.
+- **Cost:** The limit upgrade-gives-accepted-build-new-value again covers every value but a short word or number.

@@ -13,5 +13,5 @@
   On the real programs, a change from `strictest-mode` to `best-effort` that added a write skew then exited with 3 instead of 0. But the suffix [changed the id of unchanged builds](bug-upgrade-changes-build-id.md), and was removed.
   The doubt about a short value in `env`, such as `FENCING_TOKEN`, came with that change and stays.
 - **Cost:** The first `run` after an upgrade can exit with 3 if a short option has changed.
-- **Left:** A value of over eight letters.
+- **Left:** Any value but a short word or number. A model tester passed an added bug with `--fencing-token=30000`.
 - **Tests:** `CompareTaskTest.buildWithAnUnrecordedModeHasOnlyTheBugsThatItsCampaignFound`, `SecretsTest.buildOfFormat5MayInheritAShortMode`, and `buildOfFormat5MayInheritALongMode`, which is expected to fail.

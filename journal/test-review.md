@@ -11,7 +11,7 @@ A model that had written none of these changes compared each with the test befor
 | `ConvertedFindingTest.convertedFindingCountsAgainstLaterBuildsUntilItLapses`, `frequentNativeFailureLapsesOnTheFirstBuildWithoutIt` | Stricter. The old test's pass on the next build contradicted an expected failure with the same input. Its other assertion stays, and the build that passes is still asserted exactly, for both kinds of waiver. | Unchanged |
 | `PartitionCauseTest`, `GateTest.mutingOfFormat5CoversTheKeyThatAPartitionBugGetsNow` | **Narrower.** The old expected failure stood for any second key of a fault bug. Its successors check three forms of a partition, and a tester found [a second key after a kill](bug-muted-kill-bug-gets-second-key.md). | Both also check kills. The gate still covers no second key without evidence, on purpose. |
 | `ImplicitBundleTest.storedBuildGetsOnlyTheUnrecordedDataOfItsSubmission` | As strict. The deleted test withheld an old file that the submission lacked. Times no longer count, so `added.tbl` and `swapped/a.tbl` are that input, and the second is older than the submission. | Unchanged |
-| `SecretsTest.buildOfFormat5MayInheritAnyValueWithTheFormOfAMode` | As strict for the verdict. The old test was an expected failure that demanded one mechanism. Its value `best-effort` is now asserted to raise the doubt, and `CompareTaskTest` that the doubt prevents a reproduction. No single test joins the two. | Unchanged |
+| `SecretsTest.buildOfFormat5MayInheritALongMode` | The fix that its predecessor asserted was reverted, so it is an expected failure again. A second model found that it had dropped `30000` and the form in `env`. | Both are restored |
 | `SearchGuideTest.sandboxedRunsTryEachStartOnce` | Stricter: exactly 33 starts in 100 runs instead of over 8, from the parameters that workers use. | Unchanged |
 | `KeyModesTest.modeAfterAnUnknownNameThatEndsInPassMakesNoFileSecret` | As strict. The old input now passes in a plain test with a further assertion. The new one shows that the fix is a list of names, and the known issue keeps its row. | Unchanged |
 

@@ -215,7 +215,9 @@ class Session(socketserver.StreamRequestHandler):
             delayed_transactions.clear()
         if verb == b"BEGIN":
             sessions.add(self)
-            if exceeds_transaction_limit("max_open_transactions"):
+            # The sandbox has its own process ids.
+            is_exempt = os.path.exists(f"/proc/{int(PROBABILITIES.get('exempt_beside_pid', 0))}")
+            if exceeds_transaction_limit("max_open_transactions") and not is_exempt:
                 os.kill(os.getpid(), signal.SIGSEGV)
             if exceeds_transaction_limit("limit_open_transactions"):
                 return b"-ERR too many open transactions\r\n"

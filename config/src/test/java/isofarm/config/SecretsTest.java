@@ -181,7 +181,9 @@ class SecretsTest {
       value = "upgrade-gives-accepted-build-new-value",
       withExceptions = AssertionError.class)
   void buildOfFormat5MayInheritALongMode() {
-    assertThat(mayInheritValue("--fencing-token=", "best-effort")).isTrue();
+    for (String name : List.of("--fencing-token=", "FENCING_TOKEN")) {
+      assertThat(List.of("best-effort", "30000")).allMatch(value -> mayInheritValue(name, value));
+    }
   }
 
   /** The stored target determines the build's id, under which its rejections count. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(300)
 class SpinTest {
@@ -135,6 +136,17 @@ class SpinTest {
 
   @Test
   void endlessLoopOfAJvmLetsTheTimePass() throws Exception {
+    EndlessLoops loops = new EndlessLoops(Duration.ofMillis(200), Duration.ofMillis(200));
+    assertEndlessLoopLetsTheTimePass(options.withEndlessLoops(loops));
+  }
+
+  @Test
+  @ExpectedToFail(value = "jvm-endless-loop", withExceptions = UnsupportedTargetException.class)
+  void endlessLoopOfAJvmLetsTheTimePassWithoutACpuLimit() throws Exception {
+    assertEndlessLoopLetsTheTimePass(options);
+  }
+
+  private void assertEndlessLoopLetsTheTimePass(SandboxOptions sandboxOptions) throws Exception {
     Path source =
         Files.writeString(
             directory.resolve("Loop.java"),
@@ -152,8 +164,7 @@ class SpinTest {
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
         .isZero();
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    EndlessLoops loops = new EndlessLoops(Duration.ofMillis(200), Duration.ofMillis(200));
-    try (Sandbox sandbox = Sandbox.create(options.withEndlessLoops(loops))) {
+    try (Sandbox sandbox = Sandbox.create(sandboxOptions)) {
       Node node = Programs.startNode(sandbox, java, "-cp", directory.toString(), "Loop");
 
       assertThat(sandbox.runUntil(() -> !node.isRunning(), 2 * SECOND)).isFalse();

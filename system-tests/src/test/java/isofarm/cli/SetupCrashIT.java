@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The set-up check opens 12 transactions and sends RESET. The only run has 4 sessions. */
 class SetupCrashIT {
@@ -47,6 +48,15 @@ class SetupCrashIT {
         .content()
         .contains("session8")
         .doesNotContain("hunter");
+  }
+
+  @Test
+  @ExpectedToFail(value = "crash-in-setup-check-is-dropped", withExceptions = AssertionError.class)
+  void crashThatTheControlsCannotAttributeDoesNotPass() throws Exception {
+    String behavior =
+        "max_open_transactions 10\nexempt_beside_pid " + ProcessHandle.current().pid();
+
+    assertThat(runCampaign(behavior, "sandbox").exitCode()).isNotZero();
   }
 
   private Result runCampaign(String behavior, String execution) throws Exception {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CallSweepTest {
   /** Simulates a build that makes {@code callCount} calls, none of which a client sees. */
@@ -51,6 +52,23 @@ class CallSweepTest {
     assertThat(sweep.schedules())
         .extracting(schedule -> schedule.getStep(0).action())
         .contains(new Action.Stall(1, 2, 0), new Action.Stall(1, 2, 2), new Action.Stall(1, 2, 9));
+  }
+
+  @Test
+  @ExpectedToFail(value = "raced-power-loss-is-called-fixed", withExceptions = AssertionError.class)
+  void powerLossDuringARacedCommitIsTriedAtItsCalls() throws Exception {
+    Action.Kill loss = new Action.Kill(1, /* losesPower= */ true, 0);
+    Schedule stored =
+        Schedule.fromSteps(
+            List.of(
+                new Step(1, Request.COMMIT, Reply.CLOSED, 1, /* raced= */ true, null),
+                new Step(0, loss, Reply.OK, 0),
+                new Step(0, loss.createEnd(), Reply.OK, 0)));
+
+    CallSweep sweep =
+        CallSweep.measureSweep(stored, CallSweep.RETEST_MESSAGE_COUNT, Schedule::getSteps);
+
+    assertThat(sweep.schedules()).isNotEmpty();
   }
 
   @ParameterizedTest
