@@ -7,3 +7,4 @@
 - **Rejected:** Skipping `-version`. A script can parse the output of any JVM, such as a helper that computes its options.
 - **Test:** `LanguagePreemptionTest.restoredOptionAddsNothingToTheOutputOfAJvm`, `securedJvmWhoseStartScriptRemovesItsOptionsHasSites`
 - **Also:** a script that keeps the variable got the notice too, which is [another bug](bug-version-check-never-starts.md).
+- **Cost:** A sandboxed JVM whose script replaces the variable sees one more argument.

@@ -11,4 +11,5 @@
   After a muted night and such a build, the revert exited with 0, and so did a fix.
 - **Cost:** Format 6 gains a count in each setup failure. If a retest fails to set up before the first seed has ended, that worker's retests wait for one of its seeds, or for the first seed of any worker.
   A correct build whose starts fail for the first 8 s now exits with 3, as a campaign without cases already did. A model tester showed that.
+- **Open:** with `seeds: 1`, that tester's campaign still ran after 200 s. Retests seem to be held back only while seeds are still issued. No fix was tried.
 - **Tests:** `CampaignRulesTest.targetThatStartsNowhereFailsTheCampaignEarlyAlthoughCasesAwaitTheirRetests` and `controlBuildThatStartsNowhereDoesNotFailTheCampaignBesideABrokenWorker`.

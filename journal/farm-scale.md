@@ -466,3 +466,6 @@ The largest replica's resident set grew from 0.7 GB after 10 minutes to 1.7 GB a
 ## The second drill on the last coordinator
 
 **Question.** The coordinator now decides in another way when a seed's result invalidates the gate, and no cluster has run that. Does the second drill, with its eleven campaigns at once, still pass?
+
+**It passed at 5a43af82**, with `--replay`: no violation in 107,061 calls, 173 cases and 268 checkpoints. The faults were as before. The bundle's upload took 48 s, and its last download 28 s.
+Six correct pull requests exited with 0, and four with a bug with 1. The night had 9.4 million transactions and 11 groups, and drained in 2 s. Three further findings of its groups stayed queued.

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignRulesTest {
   private static final TaskResult.Failed SETUP_FAILURE =
@@ -384,10 +385,23 @@ class CampaignRulesTest {
 
   @Test
   void targetThatStartsNowhereFailsTheCampaignEarlyAlthoughCasesAwaitTheirRetests() {
+    assertFailsEarlyBesideRetests(/* seedCount= */ null);
+  }
+
+  @Test
+  @ExpectedToFail(value = "unstartable-build-holds-campaign", withExceptions = AssertionError.class)
+  void targetThatStartsNowhereFailsACampaignOfOneSeedEarly() {
+    assertFailsEarlyBesideRetests(/* seedCount= */ 1);
+  }
+
+  private void assertFailsEarlyBesideRetests(Integer seedCount) {
     NightDriver nights = new NightDriver(farm);
     nights.startNight(farm.createHash());
     for (int index = 0; index < 4; index++) {
       farm.publishCase("c1", "variant" + index, "key" + index);
+    }
+    if (seedCount != null) {
+      nights.campaign = nights.campaign.withFloor(null, seedCount);
     }
     nights.startNight(farm.createHash());
 
