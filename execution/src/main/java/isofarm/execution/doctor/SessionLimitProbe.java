@@ -40,8 +40,6 @@ final class SessionLimitProbe {
 
   private final ScriptClient client;
   private String latestError = "";
-  private int latestOpenSession;
-  private boolean hasDeclaredLimit;
 
   SessionLimitProbe(ScriptClient client) {
     this.client = client;
@@ -70,7 +68,6 @@ final class SessionLimitProbe {
       return campaign; // ExtraSessions allows for the servers' defaults.
     }
     client.finishCheck();
-    hasDeclaredLimit = target.limits().containsKey(Limit.OPEN_TRANSACTIONS);
     Capacity capacity = measureCapacity(requiredCount);
     // One stall looks like a limit, but does not recur at the same transaction.
     while (capacity.openCount < requiredCount && capacity.isUnexplained) {
@@ -103,14 +100,6 @@ final class SessionLimitProbe {
     int openCount = openTransactions(requiredCount, endNanos);
     boolean namesLimit = ErrorTexts.namesLimit(latestError);
     boolean hasTimeLeft = client.getInstance().getClock().getNanos() - endNanos < 0;
-    if (hasDeclaredLimit
-        && namesLimit
-        && openCount > 0
-        && acceptsTransactionAfterRollback(openCount)) {
-      // The target refuses transactions that it has declared, which the runs must meet.
-      client.finishCheck();
-      return new Capacity(requiredCount, false, false);
-    }
     // A lock wait or another error also stops the probe. Runs must still meet those.
     boolean isLimit =
         openCount < requiredCount
@@ -119,12 +108,6 @@ final class SessionLimitProbe {
     client.finishCheck();
     client.getInstance().getDriver().checkHealth();
     return new Capacity(openCount, isLimit, !namesLimit && (isLimit || hasTimeLeft));
-  }
-
-  /** A limit on connections still refuses a new one after a rollback on another. */
-  private boolean acceptsTransactionAfterRollback(int openCount) throws InterruptedException {
-    return callStatements(latestOpenSession, List.of(Request.ROLLBACK))
-        && tryTransaction(openCount);
   }
 
   /**
@@ -138,20 +121,18 @@ final class SessionLimitProbe {
     return Math.max(MIN_SESSION_COUNT, capacity - spareCount);
   }
 
+  /** Each reads a key too, because a target may allocate resources at the first statement. */
   private int openTransactions(int requiredCount, long endNanos) throws InterruptedException {
     int openCount = 0;
     while (openCount < requiredCount
         && client.getInstance().getClock().getNanos() - endNanos < 0
-        && tryTransaction(openCount)) {
+        && tryStatements(
+            List.of(
+                client.createBegin(),
+                ScriptClient.createGet(client.createKey("session" + openCount))))) {
       openCount++;
     }
     return openCount;
-  }
-
-  /** It reads a key too, because a target may allocate resources at the first statement. */
-  private boolean tryTransaction(int index) throws InterruptedException {
-    return tryStatements(
-        List.of(client.createBegin(), ScriptClient.createGet(client.createKey("session" + index))));
   }
 
   /** Returns whether {@code requests} succeed on a new session, which then stays open. */
@@ -160,7 +141,6 @@ final class SessionLimitProbe {
       for (int attempt = 0; attempt < ATTEMPT_COUNT; attempt++) {
         int session = client.openSession();
         if (callStatements(session, requests)) {
-          latestOpenSession = session;
           return true;
         }
         client.closeSession(session);

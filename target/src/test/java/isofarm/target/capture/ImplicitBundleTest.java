@@ -467,6 +467,22 @@ class ImplicitBundleTest {
     assertThat(watchProject(unpacked).hasChangedFiles()).isFalse();
   }
 
+  @Test
+  @ExpectedToFail(value = "retargeted-bundle-link", withExceptions = AssertionError.class)
+  void testedBundleThatReadsThroughARetargetedLinkIsRefused() throws Exception {
+    Files.createDirectory(project.resolve("v1"));
+    writeFile("v1/a.tbl", "old");
+    writeFile("start.sh", "cat " + project + "/current/a.tbl; exec python3 lib/server.py $1\n");
+    TargetSpec unpacked = unpackProject();
+    Files.createSymbolicLink(Path.of(unpacked.directory(), "current"), Path.of("v1"));
+
+    Files.createDirectory(project.resolve("v2"));
+    writeFile("v2/a.tbl", "new");
+    Files.createSymbolicLink(project.resolve("current"), Path.of("v2"));
+
+    assertThatThrownBy(() -> watchProject(unpacked)).hasMessageContaining("a.tbl");
+  }
+
   /** Without the original, the target either reads its own copy or does not start. */
   @ParameterizedTest
   @ValueSource(strings = {"cat a.tbl", "exit 1"})
