@@ -30,3 +30,5 @@ A difference costs one start, and during a campaign also one task of each slot. 
 **Left.** A path outside the bundle's directory, one that the target first opens after two transactions, and a bundle that is an archive. Nothing was submitted with which the first could be compared.
 
 **Tests.** `ImplicitBundleTest.testedBundleIsRefusedOnlyIfItReadsAChangedOriginal` and `originalThatATestedBundleReadsStaysWatchedAfterAnotherFileHasChanged`.
+
+**A slow end.** Two model testers changed the originals during campaigns of 25 and 18 s. One exited with 3 after 436 s, and the other still ran after 420 s. The cause was not examined, and no test shows it.

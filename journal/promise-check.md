@@ -4,6 +4,9 @@ A model that wrote none of the code sorted the promises of the brief and the man
 C the core, G the gate, K the checker, S the sandbox, T the targets, O the operator's tools, and D the [dropped promises](dropped-promises.md).
 The runs used a build of 1e95cfb6, on 4 cores of a loaded machine. **No run found a violation.**
 
+A second model then ran the whole record harness on 7bf40a38, and all six of its checks passed without a timeout. One product change followed, which [undid a fix](bug-begin-refusal-within-declared-limit.md) of the set-up check.
+The known issues have since gained raced-power-loss-is-called-fixed (G11), retargeted-bundle-link (G13), jvm-endless-loop and unstartable-build-holds-campaign (G17).
+
 ## Method
 
 - **The record.** A cluster with two workers ran nights under faults, and a separate checker read the workers' requests, the clients' reads and the exit codes.
